@@ -11,3 +11,5 @@ Model-run independent testing found them. The arguments below follow from the ca
 The replaced version stays in the history.
 
 **Tests.** `mount_stale_copy_of_unread_text.py`, `interruption_that_a_workers_parent_handles_leaves_the_saved_version` and `mount_interrupted_substitution_saves_partial_output.py` are expected to fail.
+
+[Later](mount-evidence.md), the first fault got its conflict copy, and the other two were [shown on a local disk](mount-last-close.md).

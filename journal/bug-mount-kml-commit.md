@@ -10,3 +10,5 @@ Model-run independent testing found it. Two users had the layer loaded, and the 
 A File Geodatabase that QGIS has loaded holds its lease, and GDAL reports the colleague's `EBUSY` as 0 features. No fix was tried.
 
 **Tests.** `stale_commit_of_a_kml_layer_leaves_a_conflict_copy`. `mount_kml_commit_under_lease_is_lost.py` and `mount_geodatabase_viewer_blocks_colleague.py` are expected to fail.
+
+[Later](mount-last-close.md), the `open` was accepted without a lease.

@@ -14,3 +14,5 @@ Sending the shell a signal was rejected, because it would end programs that do c
 **Cost.** Each such `close` reads the shell's arguments or script.
 
 **Tests.** `close_of_the_only_command_of_a_redirection_saves_before_the_shell_closes`, `close_of_a_child_saves_no_part_of_an_overwrite_while_the_peer_is_not_ready` and `only_redirections_of_single_commands_are_simple`. `mount_shell_ignores_failed_save.py` shows the rest.
+
+[Later](mount-last-close.md), retries replaced the reading of scripts.

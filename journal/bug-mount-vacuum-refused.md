@@ -8,4 +8,4 @@ A random test with five connections on two mounts showed it, also at commit 9eac
 
 **Test.** `connection_runs_vacuum_on_a_version_that_another_connection_has_read_first`.
 
-**Still open** in WAL mode: `mount_wal_vacuum_on_newest_version_fails.py`.
+**WAL mode** was fixed later: the lock on the `-shm` file counts as a read through the process's handles of the database. `mount_wal_vacuum_on_newest_version_fails.py` checks it.

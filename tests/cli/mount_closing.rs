@@ -254,17 +254,6 @@ process_id, _ = pty.fork(); os.wait() if process_id else os.execvp(sys.argv[1], 
 
 #[tokio::test]
 #[ignore = "needs FUSE"]
-#[should_panic(expected = "the partial output was saved")]
-async fn interruption_that_a_workers_parent_handles_leaves_the_saved_version() {
-    let (_fleet, ana, ben) = launch_mounted_drive().await.unwrap();
-    let script = "{ /bin/echo first; perl -e 'fork or kill 2, $$; wait; exit 130'; } > drive/log\ntrue\n";
-    std::fs::write(ana.get_path("script"), script).unwrap();
-    ana.run_script(&format!("echo old > drive/log; {RUN_IN_TERMINAL} bash script")).await.unwrap();
-    assert_eq!(ben.run_script(READ_LOG).await.unwrap(), "old\n", "the partial output was saved");
-}
-
-#[tokio::test]
-#[ignore = "needs FUSE"]
 async fn interrupted_redirection_leaves_the_saved_version() -> Result<()> {
     let (_fleet, ana, ben) = launch_mounted_drive().await?;
     for (commands, expected_content) in [

@@ -66,6 +66,10 @@ impl<'a> Session<'a> {
     /// Runs `statement` once the user's peer shows the newest versions.
     async fn run_statement(&mut self, statement: &str) -> Result<()> {
         self.user.run_script("meshdrive ls --consistency latest").await?;
+        self.run_offline_statement(statement).await
+    }
+
+    async fn run_offline_statement(&mut self, statement: &str) -> Result<()> {
         let input = self.program.child.stdin.as_mut().context("stdin is not piped")?;
         input.write_all(format!("{statement}\n").as_bytes()).await?;
         self.program.read_until("done").await.map(drop)
@@ -153,5 +157,27 @@ async fn stale_commit_of_a_kml_layer_leaves_a_conflict_copy() -> Result<()> {
         assert_eq!(ben.run_script("meshdrive cat --consistency latest sites.kml").await?, expected_content);
         assert!(take_conflict_copies(&ana).await?.ends_with("ben\n"));
     }
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs FUSE and Python"]
+async fn commit_of_a_kml_layer_waits_for_a_lease_and_outlasts_an_outage() -> Result<()> {
+    let (fleet, ana, ben) = launch_mounted_drive().await?;
+    let mut session = Session::start(&ana)?;
+    session.run_statement(r"name = 'sites.kml'; write_file(name, 'base\n')").await?;
+    let mut holder = ben.spawn_command("meshdrive lock sites.kml -- sh -c 'echo locked; sleep 2'")?;
+    holder.read_until("locked").await?;
+    session.run_statement(r"write_file(name, 'base\nleased\n')").await?;
+    assert_eq!(ben.run_script("meshdrive cat --consistency latest sites.kml").await?, "base\nleased\n");
+
+    fleet.peers[4].kill()?;
+    session.run_offline_statement("import contextlib").await?;
+    session
+        .run_offline_statement(r"with contextlib.suppress(OSError): write_file(name, 'base\nleased\noffline\n')")
+        .await?;
+    fleet.peers[4].start()?;
+    ben.retry_script("meshdrive cat --consistency latest sites.kml | grep offline").await?;
+    assert_eq!(ben.run_script("meshdrive ls --consistency latest").await?, "sites.kml\n");
     Ok(())
 }

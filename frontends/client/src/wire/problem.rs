@@ -39,7 +39,6 @@ pub struct ProblemDetails {
     pub remaining_ms: Option<u64>,
     /// With `invalid_request`: true if a write with another method or body was applied with the `Idempotency-Key`.
     #[serde(skip_serializing_if = "Option::is_none")]
-    #[schema(ignore)]
     pub key_reused: Option<bool>,
 }
 

@@ -198,26 +198,6 @@ impl CallerHistory {
         Ok(Evidence { is_refusable: false, ..evidence })
     }
 
-    /// Returns where `path` has gone with a directory that the user renamed. With `is_directory`, that can be `path` itself.
-    async fn find_moved_path(&self, path: &DrivePath, is_directory: bool) -> DriveResult<Option<DrivePath>> {
-        let keys = self.derive_path_keys(path);
-        let Some((index, id)) = self.find_moved_directory(&keys[..keys.len() - usize::from(!is_directory)]) else {
-            return Ok(None);
-        };
-        let Some(directory) = self.lineage.locate_directory(&id).await? else { return Ok(None) };
-        let moved_path = path.iterate_names().skip(index + 1).try_fold(directory, |parent, name| parent.join(name));
-        Ok(moved_path.ok().filter(|moved_path| moved_path.fold() != path.fold()))
-    }
-
-    /// Returns where the entries are of the directory that the user has removed from `path` or renamed away from it.
-    pub async fn find_displaced_directory(&self, path: &DrivePath) -> DriveResult<Option<DrivePath>> {
-        match self.lineage.find_last_entry(path).await? {
-            Some(deletion) if deletion.peer != self.own_peer => Ok(None),
-            Some(deletion) if !self.lineage.is_renamed(&deletion).await? => Ok(Some(path.clone())),
-            _ => self.find_moved_path(path, true).await,
-        }
-    }
-
     /// Returns the rename from `source_path` that brought `current`, unless a colleague has changed its content since.
     async fn find_unchanged_arrival(
         &self,

@@ -6,12 +6,13 @@
 //! | --- | --- |
 //! | File ID | The versions that were read and saved |
 //! | `entry-` and the hash of a path | A copy of the last such row at that path, for when a directory above it is replaced |
-//! | `moved-` and that key | The ID of the directory that the user last renamed away from that path |
+//! | `moved-` and that key | The user's last rename of a directory away from that path |
 //! | `directory-` and its ID | That the user has had a file below that directory |
 //! | `partial-` and an etag | That the user has read only a part of that version |
 
 mod evidence;
 mod lineage;
+mod moved_directories;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -101,16 +102,6 @@ impl CallerHistory {
         });
     }
 
-    /// Returns the ID of the innermost directory that the user has renamed away from a path with one of `path_keys`, and
-    /// the index of that key.
-    fn find_moved_directory(&self, path_keys: &[String]) -> Option<(usize, String)> {
-        path_keys
-            .iter()
-            .enumerate()
-            .rev()
-            .find_map(|(index, key)| Some((index, self.get_note(&format!("moved-{key}"))?)))
-    }
-
     /// Returns the bases by which a replacement or a removal of `version` by `caller` is judged.
     pub fn get_bases(&self, caller: Caller, version: &VersionInfo) -> FileBases {
         let (file_id, keys) = (version.file_id.to_string(), self.derive_path_keys(&version.path));
@@ -118,7 +109,7 @@ impl CallerHistory {
         let mut path_bases = self.store.get_bases(caller.process, key);
         // The user may have renamed the directory of the file that they know, and be done with that file. A shapefile's
         // part is still refused, because no comparison covers the parts that a save leaves alone.
-        if PartName::parse(&version.path).is_none() && self.find_moved_directory(directory_keys).is_some() {
+        if PartName::parse(&version.path).is_none() && self.find_last_move(directory_keys).is_some() {
             let last_etag = std::mem::take(&mut path_bases.user).get_last_etag().cloned();
             last_etag.inspect(|etag| path_bases.user.record_possession(etag));
         }
@@ -250,12 +241,5 @@ impl CallerHistory {
             true => bases.record_stale_move(source.qualify_etags(&moved.file_id.to_string()), &etag),
             false => bases.record_move(&source, replaced.map(|replaced| replaced.etag.to_string()).as_deref(), &etag),
         });
-    }
-
-    /// Records that the user renamed the directory with `directory_id` away from `path`.
-    pub fn record_directory_move(&self, path: &DrivePath, directory_id: &str) {
-        let key = self.derive_path_keys(path).pop().unwrap_or_default();
-        self.set_note(&format!("moved-{key}"), Some(directory_id));
-        self.lineage.clear_directory_paths();
     }
 }

@@ -150,3 +150,19 @@ fn users_take_turns_to_rotate_a_long_log() {
     let files = run_steps(std::iter::once(first_step).chain((1..=3).map(turn)));
     assert_eq!(files.len(), 2, "{files:?}");
 }
+
+#[test]
+fn reused_name_of_a_new_directory_is_not_judged_by_its_earlier_files() {
+    let publish = |name| format!("mkdir new; put new/plan {name}; mv new {name}");
+    let files = run_steps([(ANA, publish("north")), (BEN, "add north/plan ben".to_owned()), (ANA, publish("south"))]);
+    assert_eq!(files, ["north/plan: north ben", "south/plan: south"]);
+}
+
+#[test]
+fn directory_that_is_created_again_is_judged_by_the_last_rename_above_it() {
+    let first_step =
+        "mkdir job; mkdir job/day; put job/day/plan draft; mv job/day first; mkdir job/day; put job/day/plan one";
+    let replacement = "mv job old; mkdir job; mkdir job/day; put job/day/plan one ana";
+    let files = run_steps([(ANA, first_step), (BEN, "add job/day/plan ben"), (ANA, replacement)]);
+    assert_eq!(list_copies(&files), ["one ben"]);
+}

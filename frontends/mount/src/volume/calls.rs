@@ -140,7 +140,7 @@ impl Volume {
                 (self.processes.identify_caller(thread_id).await, self.get_child_path(new_parent, new_name)?);
             self.copy_displaced_files(caller, &source_path, &path).await.map_err(MountError::from)?;
         }
-        let _rename_guards = match is_file {
+        let rename_guards = match is_file {
             true => (Some(self.rename_lock.read().await), None),
             false => (None, Some(self.acquire_exclusive_rename_lock().await)),
         };
@@ -169,9 +169,15 @@ impl Volume {
             self.keep_renamed_file(thread_id, &get_paths()?, error).await?;
         }
         let source = result?;
+        let moved_directory_id = source.as_ref().and_then(|source| source.get_directory_id());
         source.inspect(|source| self.kernel_entries.move_entry(source.number, new_parent, new_name.to_owned()));
         self.touch_directory(parent);
         self.touch_directory(new_parent);
+        drop(rename_guards);
+        if let Some(directory_id) = moved_directory_id {
+            let [from, to] = get_paths()?;
+            self.peer_view.run_unless_offline(self.history.inspect_directory_move(&from, &to, &directory_id)).await;
+        }
         Ok(())
     }
 }

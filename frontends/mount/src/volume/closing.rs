@@ -100,8 +100,8 @@ impl Volume {
         if has_later_close && file.is_replacing() && !writer.is_interrupted() {
             return self.defer_save(file.opener, &file.inode, writer, !is_exiting).await;
         }
-        // A shell ignores the result of its `close`, after that of its command has succeeded.
-        writer.is_result_ignored = writer.provisional_edit.is_some() || is_exiting;
+        // A shell ignores the result of its `close`, after that of its command has succeeded. So does GDAL.
+        writer.is_result_ignored = writer.provisional_edit.is_some() || is_exiting || file.is_layer_rewrite();
         // The kernel sends the release after `close` has returned. By then a colleague must be able to write.
         let result = match is_only_handle && (!is_still_open || file.is_layer) {
             true => self.save_and_release(file.opener, &file.inode, writer).await,

@@ -82,7 +82,7 @@ pub struct OpenFile {
     pub flags: OFlags,
     /// Whether it counts among the handles of the inode's `Writer`. The handle that creates a file always does.
     pub is_writer: bool,
-    /// Whether QGIS has opened it to load a layer. It then holds no lease.
+    /// Whether QGIS has opened it to load a layer, or GDAL to rewrite one. It then holds no lease.
     pub is_layer: bool,
     /// Whether its reads must bypass the kernel's cache.
     pub is_direct: bool,

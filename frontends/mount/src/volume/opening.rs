@@ -211,30 +211,43 @@ impl Volume {
             return Err(self.request_reopening(thread_id, None));
         }
         if writer.get_lease_epoch().is_none() {
-            let InodeState { path, saved, .. } = file.inode.get_state();
-            let is_repetition = self.reopening_threads.lock().contains_key(&thread_id);
-            let directory = self.inodes.lock().find_parent(&file.inode);
-            let lease = self.acquire_lease_to_open(thread_id, &path, directory).await?;
-            if !is_lease_on_version(&lease, saved.as_deref()) || writer.is_superseded_before(&lease) {
-                // An earlier handle that has lost or released the lease must not keep the path on this old version.
-                self.inodes.lock().unlink_path(&file.inode);
-                if !is_repetition {
-                    return Err(self.request_reopening(thread_id, Some(lease)));
-                }
-                lease.release_lease().await;
-                return Err(Errno::EBUSY.into());
+            match self.lease_opened_version(thread_id, file, writer).await {
+                // The save waits for the lease, or else keeps the edit.
+                Err(MountError::Posix(Errno::EBUSY | Errno::EROFS))
+                    if file.is_layer_rewrite() && self.inodes.lock().is_linked(&file.inode) => {}
+                result => result?,
             }
-            self.hold_lease(writer, lease);
             file.inode.state.lock().is_awaiting_lease = false;
         }
         self.reopening_threads.lock().remove(&thread_id);
         if file.flags.contains(OFlags::TRUNC) {
-            self.allow_layer_rewrite(file.opener, &file.inode).await;
+            if file.is_layer {
+                self.allow_layer_rewrite(file.opener, &file.inode).await;
+            }
             self.begin_replacement(file.opener, &file.inode, writer).await?;
             self.edit_content(&file.inode, writer, 0, |draft| draft.set_size(0))?;
         }
         writer.handle_count += 1;
         writer.layer_handle_count += usize::from(file.is_layer);
+        Ok(())
+    }
+
+    /// Makes `writer` hold the lease on the version of `file`.
+    async fn lease_opened_version(&self, thread_id: u32, file: &OpenFile, writer: &mut Writer) -> MountResult<()> {
+        let InodeState { path, saved, .. } = file.inode.get_state();
+        let is_repetition = self.reopening_threads.lock().contains_key(&thread_id);
+        let directory = self.inodes.lock().find_parent(&file.inode);
+        let lease = self.acquire_lease_to_open(thread_id, &path, directory).await?;
+        if !is_lease_on_version(&lease, saved.as_deref()) || writer.is_superseded_before(&lease) {
+            // An earlier handle that has lost or released the lease must not keep the path on this old version.
+            self.inodes.lock().unlink_path(&file.inode);
+            if !is_repetition {
+                return Err(self.request_reopening(thread_id, Some(lease)));
+            }
+            lease.release_lease().await;
+            return Err(Errno::EBUSY.into());
+        }
+        self.hold_lease(writer, lease);
         Ok(())
     }
 

@@ -21,8 +21,19 @@ use crate::processes::Caller;
 const PROJECT_EXTENSIONS: [&str; 2] = ["qgs", "qgz"];
 /// QGIS keeps some other formats open too, but does not close them at a commit, so their lease guards unsaved changes.
 const LAYER_EXTENSIONS: [&str; 2] = ["geojson", "json"];
-/// A commit truncates such a layer and writes it from memory. It reports success also if that `open` fails.
+/// GDAL's commit truncates such a layer and writes it from memory. It reports success also if that `open` fails.
 const REWRITTEN_LAYER_EXTENSIONS: [&str; 2] = ["kml", "kmz"];
+
+fn has_extension(path: &DrivePath, extensions: &[&str]) -> bool {
+    path.fold().rsplit_once('.').is_some_and(|(_, extension)| extensions.contains(&extension))
+}
+
+impl OpenFile {
+    /// Returns whether this is the commit of a layer from memory. Its `open` succeeds also without the lease.
+    pub(super) fn is_layer_rewrite(&self) -> bool {
+        self.is_layer && self.flags.contains(OFlags::TRUNC)
+    }
+}
 
 impl Writer {
     /// Returns whether the file is open for writing only as a loaded layer.
@@ -40,7 +51,8 @@ impl Volume {
             let suffix = if other.is_layer { "" } else { "~" };
             other.opener.process == process && other.inode.get_path().fold() == path.fold() + suffix
         };
-        if (file.is_layer || !file.is_writable() && self.is_qgis_file(file.opener, &path, &PROJECT_EXTENSIONS).await)
+        if (file.is_layer && !file.is_layer_rewrite()
+            || !file.is_writable() && has_extension(&path, &PROJECT_EXTENSIONS) && self.is_qgis(file.opener).await)
             && !self.open_files.lock().values().any(shows_earlier_load)
             && let Some(version) = file.inode.get_saved_version()
         {
@@ -48,10 +60,9 @@ impl Volume {
         }
     }
 
-    /// Makes the stale rewrite of a layer by QGIS leave a conflict copy instead of being refused.
+    /// Makes the stale rewrite of a layer leave a conflict copy instead of being refused.
     pub(super) async fn allow_layer_rewrite(&self, caller: Caller, inode: &Inode) {
         if let Some(current) = inode.get_saved_version()
-            && self.is_qgis_file(caller, &current.path, &REWRITTEN_LAYER_EXTENSIONS).await
             && self.check_opened_version(caller, inode).await.is_err()
         {
             self.history.update_bases(caller, &current, |bases| {
@@ -98,18 +109,24 @@ impl Volume {
         Err(error)
     }
 
-    async fn is_qgis_file(&self, caller: Caller, path: &DrivePath, extensions: &[&str]) -> bool {
-        path.fold().rsplit_once('.').is_some_and(|(_, extension)| extensions.contains(&extension))
-            && self.processes.has_loaded_library(caller.process, "libqgis_core").await
+    async fn is_qgis(&self, caller: Caller) -> bool {
+        self.processes.has_loaded_library(caller.process, "libqgis_core").await
     }
 
     /// Returns whether `caller` is QGIS, and `path` may be a GeoJSON file.
     pub(super) async fn is_layer(&self, caller: Caller, path: &DrivePath) -> bool {
-        self.is_qgis_file(caller, path, &LAYER_EXTENSIONS).await
+        has_extension(path, &LAYER_EXTENSIONS) && self.is_qgis(caller).await
     }
 
-    /// Returns whether an `open` with `flags` loads a layer.
+    /// Returns whether an `open` with `flags` loads a layer, or rewrites one whatever that `open` returns.
     pub(super) async fn is_layer_opening(&self, caller: Caller, path: &DrivePath, flags: OFlags) -> bool {
-        flags.contains(OFlags::RDWR) && !flags.contains(OFlags::TRUNC) && self.is_layer(caller, path).await
+        match flags.contains(OFlags::TRUNC) {
+            true => {
+                has_extension(path, &REWRITTEN_LAYER_EXTENSIONS)
+                    && (self.is_qgis(caller).await
+                        || self.processes.has_loaded_library(caller.process, "libgdal").await)
+            }
+            false => flags.contains(OFlags::RDWR) && self.is_layer(caller, path).await,
+        }
     }
 }

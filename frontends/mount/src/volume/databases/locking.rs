@@ -12,7 +12,7 @@ use crate::error::{MountError, MountResult};
 use crate::inodes::database::Database;
 use crate::locks::FileLock;
 use crate::sqlite::{LOG_READ_LOCK_RANGE, LOG_WRITE_LOCK_RANGE, RESERVED_LOCK_RANGE, Sidecar};
-use crate::volume::Volume;
+use crate::volume::{OpenFile, Volume};
 
 /// A transaction is refused for this long after its first refusal. GDAL ignores the errors of its first statements, and
 /// would otherwise commit the later ones if the colleague's lease ends in between.
@@ -85,8 +85,14 @@ impl Volume {
             return Err(error);
         }
         // The transaction reads the leased version, but perhaps only from pages that the kernel has cached for another.
-        if is_transaction_start && sidecar.is_none() {
-            self.record_read(&*self.get_open_file(request.handle)?).await;
+        if is_transaction_start {
+            let main = database.get_main()?;
+            let is_own_handle =
+                |file: &&Arc<OpenFile>| (file.inode.number, file.opener.process) == (main.number, opener.process);
+            let files = Vec::from_iter(self.open_files.lock().values().filter(is_own_handle).cloned());
+            for file in files {
+                self.record_read(&file).await;
+            }
         }
         commit_result
     }

@@ -12,7 +12,7 @@ from client_support import start_mount
 
 REPLACEMENTS = {
     "moved": "mkdir new; mv moved/* new; rmdir moved; mv new moved",
-    "copied": "cp -a copied new; rm -r copied; mv new copied",
+    "copied": "cp -a copied next; rm -r copied; mv next copied",
 }
 
 
