@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use clap::Args;
 use meshdrive_core::interface::Administration;
-use meshdrive_http::api::{Backend, Tokens, create_router, serve_tcp};
+use meshdrive_http::api::{Backend, Tokens, create_router, forward_tree_changes, serve_tcp};
 use tokio::net::TcpListener;
 
 use crate::session::Session;
@@ -29,5 +29,6 @@ pub async fn serve_web_page(session: &Session, WebArguments { port }: WebArgumen
     session.format.print_result(&serde_json::json!({"url": url}), format!("Open {url} (Ctrl-C stops serving it)"))?;
     let drive = Arc::new(session.drive.clone());
     let tokens = Tokens { api_token: token, files_token: None };
-    match serve_tcp(listener, &tokens, create_router(Backend { drive: drive.clone(), administration: drive })).await {}
+    let router = create_router(Backend { drive: drive.clone(), administration: drive });
+    match serve_tcp(listener, &tokens, forward_tree_changes(router, session.drive.clone())).await {}
 }

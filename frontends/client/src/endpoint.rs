@@ -4,9 +4,11 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use meshdrive_core::interface::{DEFAULT_TIMEOUT, DriveError, DriveResult};
 use meshdrive_platform::SocketPath;
-use reqwest::{ClientBuilder, Method, RequestBuilder, Url, redirect};
+use reqwest::header::HeaderMap;
+use reqwest::{ClientBuilder, Method, RequestBuilder, StatusCode, Url, redirect};
 
 /// A peer, called over HTTP. Clones share their connections, which are opened on demand.
 #[derive(Clone)]
@@ -55,6 +57,23 @@ impl HttpDrive {
         match &self.0.token {
             Some(token) => request.bearer_auth(token),
             None => request,
+        }
+    }
+
+    /// Sends a write without a body to `route`, and returns the status and the body of the reply, whatever they are.
+    pub async fn forward_request(
+        &self,
+        method: Method,
+        route: &str,
+        headers: HeaderMap,
+    ) -> DriveResult<(StatusCode, Bytes)> {
+        let receive_reply = async {
+            let response = self.build_request(method, route).headers(headers).send().await?;
+            reqwest::Result::Ok((response.status(), response.bytes().await?))
+        };
+        tokio::select! {
+        result = receive_reply => result.map_err(|_| DriveError::OutcomeUnknown),
+        () = self.wait_until_unresponsive(DEFAULT_TIMEOUT) => Err(DriveError::OutcomeUnknown),
         }
     }
 

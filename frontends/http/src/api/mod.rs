@@ -34,6 +34,7 @@ pub use self::routes::openapi::generate_openapi;
 pub(crate) use self::routes::respond_with_content;
 pub use self::routes::{Delivery, create_router};
 pub use self::server::{ApiServer, serve_tcp};
+pub use self::web::forward_tree_changes;
 
 /// The peer behind the routes.
 #[derive(Clone)]

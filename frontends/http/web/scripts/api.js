@@ -1,6 +1,6 @@
 /** Calls to the peer's HTTP API. */
 
-/** @import { ProblemDetails, VersionInfo } from "#schemas" */
+/** @import { HistoryPage, ProblemDetails, VersionInfo } from "#schemas" */
 import { splitPath, validateName } from "#scripts/paths.js";
 
 // Web storage belongs to one origin. A cookie would also be sent to every other port of this host.
@@ -186,10 +186,23 @@ export function createWriteHeaders(baseEtag) {
  *
  * @param {VersionInfo} source
  * @param {string} path
- * @param {string} [baseEtag]
+ * @param {Record<string, string>} headers
  * @returns {Promise<VersionInfo>}
  */
-export function copyVersion({ version, file_id }, path, baseEtag) {
-  const headers = createWriteHeaders(baseEtag);
+export function copyVersion({ version, file_id }, path, headers) {
   return callApi("POST", buildUrl("/v1/restores", path, { version, file_id }), { headers });
+}
+
+/**
+ * Returns the deletion that is the newest version of `path`, if there is one. A rename's has `moved_to`.
+ *
+ * @param {string} path
+ */
+export async function findDeletion(path) {
+  const query = { consistency: "latest", limit: 1, newest_first: true, moves: "link" };
+  /** @type {HistoryPage | null} */
+  const page = await callApi("GET", buildUrl("/v1/history", path, query)).catch((error) =>
+    hasCode(error, "not_found") ? null : Promise.reject(error),
+  );
+  return page?.versions.find((version) => version.deleted);
 }

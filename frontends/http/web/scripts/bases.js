@@ -12,6 +12,9 @@ const TIME_RESOLUTION_MS = 2000;
 const MAX_COMPARED_BYTES = 8 << 20;
 /** The parts with one record for each feature. Without the first, there is no shapefile. */
 const RECORD_PART_EXTENSIONS = ["shp", "shx", "dbf"];
+const BASES_BY_DECISION = /** @type {const} */ ({ inferred: "newest", doubtful: "either", stale: "older" });
+
+/** @typedef {"newest" | "older" | "either" | "unknown"} Base */
 
 /**
  * @typedef {object} BaseRecord
@@ -70,24 +73,25 @@ export function recordUpload({ path, version, etag, content_id }, file) {
 }
 
 /**
- * Returns whether `file` continues this browser's last upload, and undoes the changes from that to `newest`.
+ * Returns whether `file` continues this browser's last upload, and so lacks the changes from that to `newest`.
  *
- * A download of `newest` in between may have been only for viewing.
+ * A download of `newest` in between may have been cancelled, or only for viewing.
  *
  * @param {VersionInfo} newest
  * @param {File} file
  * @param {AbortSignal} signal
- * @returns {Promise<boolean>}
+ * @returns {Promise<Base>}
  */
-export async function continuesLastUpload({ path, version, content_id }, file, signal) {
+export async function compareWithLastUpload({ path, version, content_id }, file, signal) {
   const { saved, savedEtag } = getBaseRecord(path);
-  if (!savedEtag || (content_id ?? "") in saved || file.size > MAX_COMPARED_BYTES) {
-    return false;
+  if (!savedEtag || (content_id ?? "") in saved) {
+    return "newest";
   }
-  return callApi("POST", buildUrl("/web/comparisons", path, { version, older_etag: savedEtag }), {
-    body: file,
-    signal,
-  });
+  const isTooLarge = file.size > MAX_COMPARED_BYTES;
+  const url = buildUrl("/web/comparisons", path, { version, older_etag: savedEtag, has_no_body: isTooLarge });
+  /** @type {keyof typeof BASES_BY_DECISION} */
+  const decision = await callApi("POST", url, { body: isTooLarge ? "" : file, signal });
+  return BASES_BY_DECISION[decision];
 }
 
 /**
@@ -122,7 +126,7 @@ export async function findStalePart(path, savingPaths) {
  *
  * @param {VersionInfo} newest
  * @param {File} file
- * @returns {"newest" | "older" | "either" | "unknown"}
+ * @returns {Base}
  */
 export function classifyBase(newest, file) {
   const { read, saved } = getBaseRecord(newest.path);

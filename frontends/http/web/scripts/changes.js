@@ -1,14 +1,16 @@
 /** The view of who changed what below a directory. */
 
-/** @import { ChangeList, VersionInfo } from "#schemas" */
+/** @import { ChangeList, DeletionStart, VersionInfo } from "#schemas" */
 /** @import { Route } from "#scripts/routes.js" */
 import { buildUrl, callApi } from "#scripts/api.js";
 import { createElement, getElement, renderList, setText } from "#scripts/dom.js";
 import { formatCount, formatInputTime, formatTime } from "#scripts/format.js";
 import { describeChange, openHistory } from "#scripts/history.js";
 import { members } from "#scripts/identity.js";
-import { createButton } from "#scripts/messages.js";
+import { connectButton, createButton } from "#scripts/messages.js";
 import { changeRoute, getRoute, renderBreadcrumbs, requestRefresh } from "#scripts/routes.js";
+
+const ROWS_PER_STEP = 10_000;
 
 /**
  * It lists the whole tree on the peer, so it is not repeated periodically.
@@ -25,18 +27,46 @@ export async function refreshChanges(route, signal) {
   getElement("change-since", HTMLInputElement).value = formatInputTime(since);
   renderList("change-rows", [], renderChange);
   setText("change-count", "Loading…");
-  const url = buildUrl("/v1/changes", path, { member, since: since.toISOString() });
-  /** @type {ChangeList} */
-  const { versions, truncated } = await callApi("GET", url, { signal });
-  renderList("change-rows", versions, renderChange);
-  const count = formatCount(versions.length, "change");
-  setText("change-count", truncated ? `The newest ${count}. Choose a member or a directory to see others.` : count);
+  /** @type {VersionInfo[]} */
+  const versions = [];
+  /** @param {string | null} [cursor] */
+  const loadPages = async (cursor) => {
+    const maxLength = versions.length + ROWS_PER_STEP;
+    do {
+      const url = buildUrl("/v1/changes", path, { member, since: since.toISOString(), cursor });
+      /** @type {ChangeList} */
+      const page = await callApi("GET", url, { signal });
+      versions.push(...page.versions);
+      cursor = page.next_cursor;
+    } while (cursor && versions.length < maxLength);
+    renderList("change-rows", versions, renderChange);
+    const count = formatCount(versions.length, "change");
+    setText("change-count", cursor ? `The newest ${count}. There are earlier ones.` : count);
+    connectButton(getElement("more-changes"), () => loadPages(cursor)).hidden = !cursor;
+  };
+  getElement("more-changes").hidden = true;
+  await loadPages();
+}
+
+/**
+ * Opens the tree as it was before `change`. A directory is deleted after its entries, so that is before the first of them.
+ *
+ * @param {VersionInfo} change
+ */
+async function viewBefore({ path, deleted, kind, moved_to, saved_ns }) {
+  // A number rounds `saved_ns` by less than a microsecond.
+  const formatTimeNear = (/** @type {number} */ offsetNs) =>
+    new Date(Math.floor((saved_ns + offsetNs) / 1e6)).toISOString();
+  /** @type {DeletionStart} */
+  const { before } =
+    deleted && kind === "directory" && !moved_to
+      ? await callApi("GET", buildUrl("/v1/deletions", path, { at: formatTimeNear(1_001_000) }))
+      : { before: formatTimeNear(-1000) };
+  changeRoute({ view: "files", at: before, member: "", since: "" });
 }
 
 /** @param {VersionInfo} info */
 function renderChange(info) {
-  // A number rounds `saved_ns` by less than a microsecond.
-  const at = new Date(Math.floor((info.saved_ns - 1000) / 1e6)).toISOString();
   return createElement(
     "tr",
     "",
@@ -47,7 +77,7 @@ function renderChange(info) {
     createElement(
       "td",
       "actions",
-      createButton("View before", () => changeRoute({ view: "files", at, member: "", since: "" })),
+      createButton("View before", () => viewBefore(info)),
       createButton("History", () => openHistory(info.path)),
     ),
   );

@@ -10,13 +10,13 @@ import { compareNames, formatCount, formatInputTime, formatSize, formatTime } fr
 import { openHistory } from "#scripts/history.js";
 import { canWrite, status } from "#scripts/identity.js";
 import { Listing } from "#scripts/listings.js";
-import { connectButton, createButton, reportErrors } from "#scripts/messages.js";
+import { connectButton, createButton } from "#scripts/messages.js";
 import { listOfflineBadges } from "#scripts/offline.js";
 import { createDirectory, restoreTree, undeleteEntries } from "#scripts/operations.js";
-import { getParent, joinPath } from "#scripts/paths.js";
+import { getParent } from "#scripts/paths.js";
 import { changeRoute, createLink, getRoute, renderBreadcrumbs } from "#scripts/routes.js";
 import { renderSelection, selectedFileIds } from "#scripts/selection.js";
-import { addUpload, uploadEntry } from "#scripts/uploads.js";
+import { acceptsUploads } from "#scripts/sources.js";
 
 /** This many more rows are added whenever the end of the table comes near. Sorting and filtering cover all entries. */
 const ROWS_PER_STEP = 500;
@@ -33,7 +33,7 @@ let rowLimit = ROWS_PER_STEP;
 let order = { column: "name", sign: 1 };
 
 /**
- * A periodic refresh does not repeat a search or the listing of a past time.
+ * A periodic refresh does not repeat the listing of a past time.
  *
  * @param {Route} route
  * @param {AbortSignal} signal
@@ -44,7 +44,7 @@ export async function refreshFiles(route, signal, isPeriodic) {
     openRoute(route);
   }
   renderListing();
-  if (isPeriodic && listing.entries && (route.search || route.at)) {
+  if (isPeriodic && listing.entries && route.at) {
     return;
   }
   try {
@@ -82,10 +82,6 @@ function openRoute(route) {
   }
   setText("past-text", route.at && `This is the directory as it was on ${formatTime(Date.parse(route.at) * 1e6)}.`);
   renderBreadcrumbs("breadcrumbs", route);
-}
-
-function acceptsUploads() {
-  return canWrite() && getRoute().view === "files" && !getRoute().at;
 }
 
 function listMatches() {
@@ -132,13 +128,17 @@ function renderListing() {
  * @param {TreeEntry} entry
  * @returns {Badge[]}
  */
-function listBadges({ path, deleted, available }) {
+function listBadges({ path, deleted, available, conflict }) {
   if (deleted || !available) {
     return [["bad", deleted ? "deleted" : "unavailable"]];
   }
   const lease = listing.leases.get(path);
   const badges = listing.route.at ? [] : listOfflineBadges(path);
-  return lease ? [["warning", lease]] : badges;
+  /** @type {Badge[]} */
+  const conflictBadges = conflict
+    ? [["bad", `conflict: ${conflict.member}${conflict.other_member ? ` and ${conflict.other_member}` : ""}`]]
+    : [];
+  return [...conflictBadges, ...(lease ? /** @type {Badge[]} */ ([["warning", lease]]) : badges)];
 }
 
 /** @param {{entry: TreeEntry, route: Route, badges: Badge[], isWriter: boolean}} row */
@@ -183,37 +183,6 @@ function renderEntry({ entry, route, badges, isWriter }) {
   );
 }
 
-function initializeUploadControls() {
-  for (const [buttonId, inputId] of [
-    ["upload", "file-input"],
-    ["upload-directory", "directory-input"],
-  ]) {
-    const input = getElement(inputId, HTMLInputElement);
-    getElement(buttonId).onclick = () => input.click();
-    input.onchange = () => {
-      for (const file of input.files ?? []) {
-        addUpload(joinPath(getRoute().path, file.webkitRelativePath || file.name), file);
-      }
-      input.value = "";
-    };
-  }
-  document.ondragover = (event) => event.preventDefault();
-  document.ondrop = (event) => {
-    event.preventDefault();
-    const items = [...(event.dataTransfer?.items ?? [])].filter((item) => item.kind === "file");
-    const uploadItem = (/** @type {DataTransferItem} */ item) => {
-      const [entry, file] = [item.webkitGetAsEntry(), item.getAsFile()];
-      if (!acceptsUploads()) {
-        throw new Error(canWrite() ? "Open a directory in the present to upload into it." : "Your role cannot upload.");
-      }
-      return entry?.isDirectory
-        ? uploadEntry(getRoute().path, entry)
-        : file && addUpload(joinPath(getRoute().path, file.name), file);
-    };
-    void reportErrors(() => Promise.all(items.map(uploadItem)));
-  };
-}
-
 function initializeTable() {
   const sortButtons = getElement("files").querySelector("thead")?.querySelectorAll("button") ?? [];
   for (const button of sortButtons) {
@@ -244,7 +213,6 @@ function initializeTable() {
 
 /** Connects the view's controls. */
 export function initializeFiles() {
-  initializeUploadControls();
   initializeTable();
   const [filter, showDeleted, time] = ["file-filter", "show-deleted", "past-time"].map((id) =>
     getElement(id, HTMLInputElement),

@@ -46,3 +46,10 @@ export function formatInputTime(time) {
 export function describeError(error) {
   return error instanceof Error ? error.message : String(error);
 }
+
+/**
+ * @param {{member: string, path: string, moved_to?: string | null, saved_ns: number}} deletion
+ */
+export function describeDeletion({ member, path, moved_to, saved_ns }) {
+  return `${member} ${moved_to ? `renamed ${path} to ${moved_to}` : `deleted ${path}`} on ${formatTime(saved_ns)}`;
+}

@@ -2,20 +2,26 @@
 
 import { getToken, hasCode, setToken } from "#scripts/api.js";
 import { initializeChanges, refreshChanges } from "#scripts/changes.js";
+import { refreshConflicts } from "#scripts/conflicts.js";
 import { getElement, setText } from "#scripts/dom.js";
 import { initializeFiles, refreshFiles } from "#scripts/files.js";
 import { describeError } from "#scripts/format.js";
 import { initializeHealth, refreshHealth } from "#scripts/health.js";
+import { refreshHistory } from "#scripts/history.js";
 import { refreshIdentity, status } from "#scripts/identity.js";
 import { initializeMembers, renderMembers } from "#scripts/members.js";
 import { initializeMessages } from "#scripts/messages.js";
 import { refreshOfflineState } from "#scripts/offline.js";
 import { buildFragment, getRoute, requestRefresh } from "#scripts/routes.js";
+import { initializeSources } from "#scripts/sources.js";
 import { initializeUploads } from "#scripts/uploads.js";
 
 /** Polling one directory costs less than the events of everything below it. */
 const REFRESH_INTERVAL_MS = 2000;
-const VIEWS = ["files", "changes", "members", "health"];
+/** A search walks a whole tree. The pause after a slow refresh is this many times as long, which bounds the peer's load. */
+const PAUSE_FACTOR = 5;
+const MAX_PAUSE_MS = 60_000;
+const VIEWS = ["files", "changes", "conflicts", "members", "health"];
 
 /**
  * The error of the last refresh of each part of the page.
@@ -74,6 +80,8 @@ async function refreshView(signal, isPeriodic) {
     await refreshFiles(route, signal, isPeriodic);
   } else if (route.view === "changes" && (!isPeriodic || refreshErrors.has(refreshView))) {
     await refreshChanges(route, signal);
+  } else if (route.view === "conflicts") {
+    await refreshConflicts(route, signal);
   } else if (route.view === "members") {
     renderMembers();
   } else if (route.view === "health") {
@@ -93,12 +101,17 @@ function startPolling(refresh, ...eventTypes) {
   const runRefresh = async (isPeriodic = false) => {
     controller.abort();
     const { signal } = (controller = new AbortController());
+    const startTime = performance.now();
+    let pauseMs = REFRESH_INTERVAL_MS;
     try {
       if (!getToken()) {
         showView("sign-in");
       } else if (!(isPeriodic && document.hidden)) {
         await refresh(signal, isPeriodic);
         refreshErrors.delete(refresh);
+        if (refresh === refreshView && (getRoute().search || getRoute().view === "conflicts")) {
+          pauseMs = Math.min(pauseMs + PAUSE_FACTOR * (performance.now() - startTime), MAX_PAUSE_MS);
+        }
       }
     } catch (error) {
       if (hasCode(error, "unauthorized")) {
@@ -109,7 +122,7 @@ function startPolling(refresh, ...eventTypes) {
       }
     }
     setText("connection-error", [...new Set(refreshErrors.values())].join(" "));
-    setTimeout(() => signal.aborted || runRefresh(true), REFRESH_INTERVAL_MS);
+    setTimeout(() => signal.aborted || runRefresh(true), pauseMs);
   };
   eventTypes.forEach((type) => window.addEventListener(type, () => runRefresh()));
   void runRefresh();
@@ -130,7 +143,9 @@ initializeFiles();
 initializeChanges();
 initializeMembers();
 initializeHealth();
+initializeSources();
 initializeUploads();
 startPolling(refreshHeader, "sign-in");
 startPolling(refreshView, "hashchange", "refresh");
 startPolling(refreshOfflineState, "refresh");
+startPolling(refreshHistory);

@@ -9,7 +9,7 @@ import { describeError } from "#scripts/format.js";
  */
 export function showMessage(className, text) {
   // A modal dialog covers everything outside it.
-  (document.querySelector("dialog[open]") ?? document.body).append(getElement("messages"));
+  ([...document.querySelectorAll("dialog[open]")].at(-1) ?? document.body).append(getElement("messages"));
   Object.assign(getElement("action-message"), { className: `notice toolbar ${className}`, hidden: false });
   setText("action-text", text);
 }

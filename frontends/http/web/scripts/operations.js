@@ -1,7 +1,7 @@
 /** Creating, renaming, moving, deleting and restoring entries. */
 
 /** @import { LeaseState, TreeEntry, TreeReport, VersionInfo } from "#schemas" */
-import { buildUrl, callApi, createWriteHeaders, getNewestVersion, hasCode } from "#scripts/api.js";
+import { buildUrl, callApi, createWriteHeaders, getNewestVersion, hasCode, isOutage } from "#scripts/api.js";
 import { describeError, formatCount, formatTime } from "#scripts/format.js";
 import { askQuestion, showMessage } from "#scripts/messages.js";
 import { foldPath, getParent, getShapefileStem, joinPath, validateName } from "#scripts/paths.js";
@@ -9,6 +9,28 @@ import { changeRoute, requestRefresh } from "#scripts/routes.js";
 
 const MAX_CONCURRENT_OPERATIONS = 4;
 const MAX_REPORTED_FAILURES = 3;
+/** How often a request for a tree is sent while its outcome is unknown. */
+const MAX_TREE_ATTEMPTS = 4;
+const TREE_RETRY_DELAY_MS = 5000;
+
+/** A request for a tree that has made some of its changes. */
+class PartialFailure extends Error {
+  /** @param {TreeReport} report */
+  constructor(report) {
+    const failures = report.failures.map(({ path, problem }) => `${path}: ${problem.detail}`);
+    const unknownNote = report.unknown_count > 0 ? `. ${report.unknown_count} of those may have succeeded` : "";
+    super(summarizeFailures(failures, report.failed_count) + unknownNote);
+    this.report = report;
+  }
+}
+
+/** @param {TreeReport} report */
+function countChanges(report) {
+  return {
+    restoredCount: report.restored_count + report.earlier_restored_count,
+    deletedCount: report.deleted_count + report.earlier_deleted_count,
+  };
+}
 
 /** @param {string[]} failures */
 function summarizeFailures(failures, count = failures.length) {
@@ -65,14 +87,14 @@ async function checkShapefile(parts, directory) {
  *
  * @param {TreeEntry[]} entries
  * @param {string} pastTenseVerb
- * @param {(entry: TreeEntry) => Promise<unknown>} operation
+ * @param {(entry: TreeEntry) => Promise<unknown>} operation It returns the number of items if it changes a tree.
  * @param {(unit: TreeEntry[]) => Promise<void>} [checkUnit] With it, the parts of a shapefile are checked together, and
  *   a failure stops the remaining parts.
  */
 async function runBatch(entries, pastTenseVerb, operation, checkUnit) {
   /** @type {string[]} */
   const failures = [];
-  let successCount = 0;
+  let [successCount, changeCount] = [0, 0];
   const queue = (checkUnit ? groupByShapefile(entries) : entries.map((entry) => [entry])).values();
   const runWorker = async () => {
     for (const unit of queue) {
@@ -80,34 +102,59 @@ async function runBatch(entries, pastTenseVerb, operation, checkUnit) {
       try {
         await checkUnit?.(unit);
         for (; unit.length > 0; unit.shift()) {
-          await operation(unit[0]);
+          const result = await operation(unit[0]);
           successCount++;
+          changeCount += typeof result === "number" ? result : 1;
         }
       } catch (error) {
+        changeCount += error instanceof PartialFailure ? countItems(error.report) : 0;
         failures.push(...unit.map((entry) => `${entry.path}: ${describeError(error)}`));
       }
     }
   };
   await Promise.all(Array.from({ length: MAX_CONCURRENT_OPERATIONS }, runWorker));
   requestRefresh();
-  const summary = `${pastTenseVerb} ${formatCount(successCount, "item")}.`;
-  showMessage(
-    failures.length > 0 ? "bad" : "good",
-    failures.length > 0 ? `${summary} ${summarizeFailures(failures)}` : summary,
-  );
+  if (failures.length > 0) {
+    return showMessage("bad", `${pastTenseVerb} ${formatCount(changeCount, "item")}. ${summarizeFailures(failures)}`);
+  }
+  const entryNote =
+    changeCount > successCount ? `, and ${(changeCount - successCount).toLocaleString("en")} inside` : "";
+  showMessage("good", `${pastTenseVerb} ${formatCount(successCount, "item")}${entryNote}.`);
 }
 
 /** @param {TreeReport} report */
-function checkReport(report) {
-  if (report.failed_count > 0) {
-    throw new Error(
-      summarizeFailures(
-        report.failures.map(({ path, problem }) => `${path}: ${problem.detail}`),
-        report.failed_count,
-      ),
-    );
+function countItems(report) {
+  const { restoredCount, deletedCount } = countChanges(report);
+  return restoredCount + deletedCount;
+}
+
+/**
+ * Sends a request for a tree, and repeats it with its idempotency key while its outcome is unknown.
+ *
+ * @param {string} method
+ * @param {string} url
+ * @returns {Promise<TreeReport>}
+ */
+async function changeTree(method, url, headers = createWriteHeaders()) {
+  /** @type {TreeReport | undefined} */
+  let report;
+  for (let attemptNumber = 1; ; attemptNumber++) {
+    const isLastAttempt = attemptNumber === MAX_TREE_ATTEMPTS;
+    try {
+      report = /** @type {TreeReport} */ (await callApi(method, url, { headers }));
+    } catch (error) {
+      if (!isOutage(error) || (isLastAttempt && !report)) {
+        throw report ? new PartialFailure(report) : error;
+      }
+    }
+    if (report?.failed_count === 0) {
+      return report;
+    }
+    if (report && (report.unknown_count === 0 || isLastAttempt)) {
+      throw new PartialFailure(report);
+    }
+    await new Promise((resolve) => setTimeout(resolve, TREE_RETRY_DELAY_MS));
   }
-  return report;
 }
 
 /** @param {string} parent */
@@ -170,15 +217,27 @@ export async function deleteEntries(entries) {
       ({ path, kind, etag }) =>
         kind === "file"
           ? callApi("DELETE", buildUrl("/v1/files", path), { headers: createWriteHeaders(etag) })
-          : callApi("DELETE", buildUrl("/v1/trees", path)).then(checkReport),
+          : changeTree("DELETE", buildUrl("/v1/trees", path)).then(countItems),
       checkShapefile,
     );
   }
 }
 
+/**
+ * @param {string} path
+ * @param {string} etag
+ */
+export async function deleteCopy(path, etag) {
+  const text = "Do this when the other file has everything that you need from it.";
+  if ((await askQuestion({ title: `Delete ${path} for everyone?`, text, label: "Delete" })) !== null) {
+    await callApi("DELETE", buildUrl("/v1/files", path), { headers: createWriteHeaders(etag) });
+    requestRefresh();
+  }
+}
+
 /** @param {TreeEntry[]} entries */
 export function undeleteEntries(entries) {
-  return runBatch(entries, "Restored", ({ path }) => callApi("POST", buildUrl("/v1/trees", path)).then(checkReport));
+  return runBatch(entries, "Restored", ({ path }) => changeTree("POST", buildUrl("/v1/trees", path)).then(countItems));
 }
 
 /** @param {TreeEntry[]} entries */
@@ -218,28 +277,32 @@ export async function restoreShapefile(path, query, baseEtag) {
  * @param {string} at
  */
 export async function restoreTree(path, at) {
-  /** @type {TreeReport | null} */
-  let confirmedPlan = null;
+  /** @type {{plan: TreeReport, headers: Record<string, string>} | null} */
+  let confirmed = null;
   for (;;) {
     showMessage("muted", "Comparing with the present…");
+    // A later call with this key changes only the versions that this one lists.
+    const headers = createWriteHeaders();
     /** @type {TreeReport} */
-    const plan = await callApi("POST", buildUrl("/v1/trees", path, { at, dry_run: true }));
+    const plan = await callApi("POST", buildUrl("/v1/trees", path, { at, dry_run: true, store_plan: true }), {
+      headers,
+    });
     if (plan.changes.length === 0) {
       return showMessage("good", "Nothing has changed since then.");
     }
-    if (confirmedPlan && describePlan(plan) === describePlan(confirmedPlan)) {
+    if (confirmed && describePlan(plan) === describePlan(confirmed.plan)) {
       break;
     }
     const answer = await askQuestion({
       title: `Restore ${path || "the whole drive"} to ${formatTime(Date.parse(at) * 1e6)}?`,
-      text: `${confirmedPlan ? "Files have changed since the last question. " : ""}This restores ${formatCount(plan.restored_count, "item")} and deletes ${plan.deleted_count}, for everyone. ${getShapefileStem(path) ? "The other parts of a shapefile are restored too. " : ""}The present state stays in the history.`,
+      text: `${confirmed ? "Files have changed since the last question. " : ""}This restores ${formatCount(plan.restored_count, "item")} and deletes ${plan.deleted_count}, for everyone. ${getShapefileStem(path) ? "The other parts of a shapefile are restored too. " : ""}The present state stays in the history.`,
       items: listChanges(plan),
       label: "Restore",
     });
     if (answer === null) {
       return;
     }
-    confirmedPlan = plan;
+    confirmed = { plan, headers };
   }
   showMessage("muted", "Restoring. Keep this page open…");
   const parts = await restoreShapefile(path, { at });
@@ -247,9 +310,15 @@ export async function restoreTree(path, at) {
     changeRoute({ at: "" });
     return showMessage("good", `Restored ${formatCount(parts.length, "part")} of the shapefile.`);
   }
-  const report = checkReport(await callApi("POST", buildUrl("/v1/trees", path, { at })));
+  const describeReport = (/** @type {TreeReport} */ report) => {
+    const { restoredCount, deletedCount } = countChanges(report);
+    return `Restored ${formatCount(restoredCount, "item")} and deleted ${deletedCount}.`;
+  };
+  const report = await changeTree("POST", buildUrl("/v1/trees", path, { at }), confirmed.headers).catch((error) => {
+    throw error instanceof PartialFailure ? new Error(`${describeReport(error.report)} ${error.message}`) : error;
+  });
   changeRoute({ at: "" });
-  showMessage("good", `Restored ${formatCount(report.restored_count, "item")} and deleted ${report.deleted_count}.`);
+  showMessage("good", describeReport(report));
 }
 
 /** @param {TreeReport} plan */

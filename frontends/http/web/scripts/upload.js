@@ -1,23 +1,24 @@
 /** The states of one upload. It replaces a file by itself only by the rule of docs/base-versions.md. */
 
-/** @import { VersionInfo } from "#schemas" */
+/** @import { Conflict, VersionInfo } from "#schemas" */
+/** @import { TargetDirectory } from "#scripts/directories.js" */
 import {
   buildUrl,
   callApi,
   copyVersion,
   createWriteHeaders,
+  findDeletion,
   getNewestVersion,
   hasCode,
   isOutage,
 } from "#scripts/api.js";
-import { classifyBase, continuesLastUpload, findStalePart, recordUpload } from "#scripts/bases.js";
+import { classifyBase, compareWithLastUpload, findStalePart, getBaseRecord, recordUpload } from "#scripts/bases.js";
 import { computeChecksum } from "#scripts/checksum.js";
-import { describeError, formatSize, formatTime } from "#scripts/format.js";
+import { MissingDirectoryError } from "#scripts/directories.js";
+import { describeDeletion, describeError, formatSize, formatTime } from "#scripts/format.js";
 import { status } from "#scripts/identity.js";
 import { foldPath, getName, getParent, joinPath } from "#scripts/paths.js";
 
-/** An upload of a longer file continues by itself after an outage. The peer then sends only what the servers lack. */
-const MAX_SHORT_FILE_BYTES = 4 << 20;
 const RETRY_DELAY_MS = 5000;
 const CHANGED_FILE_MESSAGE = "The file was changed or deleted after you chose it. Choose it again.";
 const MAX_NAME_BYTES = 255;
@@ -64,6 +65,17 @@ function readChecksum(file, signal) {
   });
 }
 
+/**
+ * Returns the header that marks a file as a conflict copy. A header is ASCII.
+ *
+ * @param {Conflict} conflict
+ */
+function createConflictHeader(conflict) {
+  const escapeCharacter = (/** @type {string} */ character) =>
+    `\\u${character.charCodeAt(0).toString(16).padStart(4, "0")}`;
+  return { "Meshdrive-Conflict": JSON.stringify(conflict).replace(/[^ -~]/g, escapeCharacter) };
+}
+
 export class Upload {
   /** @type {UploadState} */
   state = "queued";
@@ -79,15 +91,19 @@ export class Upload {
   #step = (signal) => this.#chooseBase(signal);
 
   /**
-   * @param {string} path
-   * @param {File | null} file Null for an empty directory.
+   * @param {TargetDirectory} directory
+   * @param {File | null} file Null if `directory` is empty, and is only created.
    * @param {() => void} onChange
    */
-  constructor(path, file, onChange) {
-    this.path = path;
+  constructor(directory, file, onChange) {
+    this.directory = directory;
     this.file = file;
     this.onChange = onChange;
     this.#enqueueStep();
+  }
+
+  get path() {
+    return this.file ? joinPath(this.directory.path, this.file.name) : this.directory.path;
   }
 
   /**
@@ -127,7 +143,12 @@ export class Upload {
     const cancelUpload = () => this.#setState("cancelled", `Cancelled: ${text}`);
     if (hasCode(error, "stale_version", "precondition_required")) {
       this.#enqueueStep((signal) => this.#chooseBase(signal));
-    } else if (isOutage(error) && (this.file?.size ?? 0) > MAX_SHORT_FILE_BYTES) {
+    } else if (error instanceof MissingDirectoryError) {
+      const createAgain = (/** @type {AbortSignal} */ signal) =>
+        this.directory.createAgain().then(() => this.#chooseBase(signal));
+      this.#setState("undecided", text, { "Create again": () => this.#enqueueStep(createAgain), Skip: cancelUpload });
+    } else if (isOutage(error)) {
+      // The step sends its idempotency key again, so the peer reports a save whose reply was lost.
       setTimeout(() => this.state === "interrupted" && this.#enqueueStep(), RETRY_DELAY_MS);
       this.#setState("interrupted", `Interrupted, will continue: ${text}`, { Cancel: cancelUpload });
     } else {
@@ -137,29 +158,41 @@ export class Upload {
 
   /** @param {AbortSignal} signal */
   async #chooseBase(signal) {
+    const directoryHeaders = await this.directory.getHeaders();
     const { path, file } = this;
     if (!file) {
-      await callApi("PUT", buildUrl("/v1/dirs", path));
       return this.#setState("saved", "Created");
     }
     const newest = await getNewestVersion(path);
+    const deletion = newest || getBaseRecord(path).minVersion === 0 ? undefined : await findDeletion(path);
     const stalePart = newest?.kind === "file" ? await findStalePart(path, savingPaths) : undefined;
     let base = stalePart ? "older" : newest?.kind === "file" ? classifyBase(newest, file) : "newest";
-    if (newest?.kind === "file" && base === "newest" && (await continuesLastUpload(newest, file, signal))) {
-      base = "older";
+    if (newest?.kind === "file" && base === "newest") {
+      base = await compareWithLastUpload(newest, file, signal);
     }
     signal.throwIfAborted();
+    const skipUpload = () => this.#setState("cancelled", "Skipped");
+    if (deletion) {
+      const createAgain = () => this.#enqueueSave(file, path, null);
+      return this.#setState("undecided", `${describeDeletion(deletion)}.`, {
+        "Create again": createAgain,
+        Skip: skipUpload,
+      });
+    }
     if (!newest || base === "newest") {
-      return this.#enqueueSave(file, path, newest);
+      return this.#enqueueSave(file, path, newest, "", { "Meshdrive-Base": "inferred" });
     }
     if (base === "either") {
-      const copy = await copyVersion(newest, await findCopyPath(path, `version ${newest.version} by ${newest.member}`));
-      return this.#enqueueSave(
-        file,
-        path,
-        newest,
-        `. You had downloaded two versions, so ${getName(copy.path)} is kept.`,
-      );
+      const copyPath = await findCopyPath(path, `version ${newest.version} by ${newest.member}`);
+      const mark = createConflictHeader({ original_name: getName(newest.path), member: newest.member });
+      const headers = { ...createWriteHeaders(), ...directoryHeaders, ...mark };
+      return this.#enqueueStep(async () => {
+        const note = `. Your file may be based on an older version, so ${getName(copyPath)} is kept`;
+        await copyVersion(newest, copyPath, headers).then(
+          () => this.#enqueueSave(file, path, newest, note, { "Meshdrive-Base": "doubtful" }),
+          (error) => this.#followMove(error, path),
+        );
+      });
     }
     const { member, version, saved_ns } = stalePart ?? newest;
     const partName = stalePart ? ` of ${getName(stalePart.path)}` : "";
@@ -171,13 +204,29 @@ export class Upload {
     const saveCopy = async (/** @type {AbortSignal} */ signal) => {
       const copyPath = await findCopyPath(path, `copy by ${status?.member}`);
       signal.throwIfAborted();
-      this.#enqueueSave(file, copyPath, null, ` of ${getName(copyPath)}`);
+      const conflict = {
+        original_name: getName(newest.path),
+        member: status?.member ?? "",
+        other_member: newest.member,
+      };
+      this.#enqueueSave(file, copyPath, null, ` of ${getName(copyPath)}`, createConflictHeader(conflict));
     };
     this.#setState("undecided", text, {
       "Keep both": () => this.#enqueueStep(saveCopy),
       Replace: () => this.#enqueueSave(file, path, newest),
-      Skip: () => this.#setState("cancelled", "Skipped"),
+      Skip: skipUpload,
     });
+  }
+
+  /**
+   * Begins again if the write of `path` failed with `error` because its directory was renamed.
+   *
+   * @param {unknown} error
+   * @param {string} path
+   */
+  async #followMove(error, path) {
+    await this.directory.followMove(error, getParent(path));
+    this.#enqueueStep((signal) => this.#chooseBase(signal));
   }
 
   /**
@@ -185,10 +234,11 @@ export class Upload {
    * @param {string} path
    * @param {VersionInfo | null} base
    * @param {string} note Follows the report of the save.
+   * @param {Record<string, string>} otherHeaders
    */
-  #enqueueSave(file, path, base, note = "") {
+  #enqueueSave(file, path, base, note = "", otherHeaders = {}) {
     const modifiedNs = BigInt(file.lastModified) * 1_000_000n;
-    const headers = { ...createWriteHeaders(base?.etag), "Meshdrive-Modified-Ns": String(modifiedNs) };
+    const headers = { ...createWriteHeaders(base?.etag), ...otherHeaders, "Meshdrive-Modified-Ns": String(modifiedNs) };
     const onProgress = (/** @type {number} */ sentBytes) => {
       this.sentBytes = sentBytes;
       const isSent = sentBytes === file.size;
@@ -205,7 +255,12 @@ export class Upload {
     this.#enqueueStep(async (signal) => {
       // The peer saves only bytes that equal those of this earlier read, so it saves no mixture of two contents.
       checksum ||= await readChecksum(file, signal);
-      const options = { headers: { ...headers, "Meshdrive-Crc32": checksum }, body: file, onProgress, signal };
+      const options = {
+        headers: { ...headers, ...(await this.directory.getHeaders()), "Meshdrive-Crc32": checksum },
+        body: file,
+        onProgress,
+        signal,
+      };
       /** @type {VersionInfo} */
       let saved;
       savingPaths.add(foldPath(path));
@@ -216,7 +271,10 @@ export class Upload {
           // A request reports an unreadable file as a network error.
           await readChecksum(file.slice(0, 1), signal);
           const isChanged = hasCode(error, "invalid_request") && (await readChecksum(file, signal)) !== checksum;
-          throw isChanged ? new Error(CHANGED_FILE_MESSAGE, { cause: error }) : error;
+          if (isChanged) {
+            throw new Error(CHANGED_FILE_MESSAGE, { cause: error });
+          }
+          return await this.#followMove(error, path);
         }
         this.#setState("running", "Cancelling");
         const query = { min_version: (base?.version ?? 0) + 1, timeout_ms: CANCELLATION_TIMEOUT_MS };
@@ -228,7 +286,9 @@ export class Upload {
         savingPaths.delete(foldPath(path));
       }
       recordUpload(saved, file);
-      this.#setState("saved", `Saved as version ${saved.version}${note}`);
+      const { path: directoryPath, chosenPath } = this.directory;
+      const moveNote = directoryPath === chosenPath ? "" : `. ${chosenPath} was renamed to ${directoryPath}`;
+      this.#setState("saved", `Saved as version ${saved.version}${note}${moveNote}`);
     });
   }
 }

@@ -1,10 +1,10 @@
 /** The queue of uploads and its panel. */
 
+/** @import { TargetDirectory } from "#scripts/directories.js" */
 /** @import { UploadState } from "#scripts/upload.js" */
 import { createElement, getElement, renderList, setText } from "#scripts/dom.js";
 import { formatCount } from "#scripts/format.js";
 import { createButton, showMessage } from "#scripts/messages.js";
-import { joinPath } from "#scripts/paths.js";
 import { requestRefresh } from "#scripts/routes.js";
 import { Upload } from "#scripts/upload.js";
 
@@ -32,6 +32,7 @@ const STATE_CLASSES = {
 const BATCH_LABELS = {
   "Keep both": "Keep both of each",
   Replace: "Replace all",
+  "Create again": "Create all again",
   Retry: "Retry all",
   Skip: "Skip all",
   Cancel: "Cancel all",
@@ -125,42 +126,11 @@ function renderUpload({ id, path, state, labels }) {
 }
 
 /**
- * @param {string} path
- * @param {File | null} file Null for an empty directory.
+ * @param {TargetDirectory} directory
+ * @param {File | null} file Null if `directory` is empty, and is only created.
  */
-export function addUpload(path, file) {
-  uploads.set(nextId++, new Upload(path, file, handleChange));
-}
-
-/**
- * Uploads a dropped file or tree into `directory`. An unreadable entry does not stop the others.
- *
- * @param {string} directory
- * @param {FileSystemEntry} entry
- */
-export async function uploadEntry(directory, entry) {
-  const path = joinPath(directory, entry.name);
-  /** @type {<Result>(read: (resolve: (result: Result) => void, reject: ErrorCallback) => void) => Promise<Result>} */
-  const readEntry = (read) =>
-    new Promise((resolve, reject) =>
-      read(resolve, (error) => reject(new Error(`${path} is not uploaded: ${error.message}`))),
-    );
-  if (entry.isFile) {
-    return addUpload(
-      path,
-      await readEntry((resolve, reject) => /** @type {FileSystemFileEntry} */ (entry).file(resolve, reject)),
-    );
-  }
-  const reader = /** @type {FileSystemDirectoryEntry} */ (entry).createReader();
-  /** @type {FileSystemEntry[][]} */
-  const batches = [];
-  while (batches.at(-1)?.length !== 0) {
-    batches.push(await readEntry((resolve, reject) => reader.readEntries(resolve, reject)));
-  }
-  if (batches.length === 1) {
-    addUpload(path, null);
-  }
-  await Promise.all(batches.flat().map((child) => uploadEntry(path, child)));
+export function addUpload(directory, file) {
+  uploads.set(nextId++, new Upload(directory, file, handleChange));
 }
 
 /** Connects the panel's controls. */

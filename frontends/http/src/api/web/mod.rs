@@ -2,7 +2,10 @@
 
 mod comparisons;
 mod download_links;
+mod forwarding;
 mod page;
+
+pub use self::forwarding::forward_tree_changes;
 mod shapefile_restores;
 
 pub use comparisons::compare_upload;

@@ -22,6 +22,8 @@ const MODULES: &[(&str, &str)] = include_modules![
     "bases",
     "changes",
     "checksum",
+    "conflicts",
+    "directories",
     "dom",
     "downloads",
     "files",
@@ -38,6 +40,7 @@ const MODULES: &[(&str, &str)] = include_modules![
     "paths",
     "routes",
     "selection",
+    "sources",
     "upload",
     "uploads"
 ];
