@@ -53,6 +53,9 @@ pub enum MemberCommand {
         /// Also remove this peer of another member in the same rotation
         #[arg(long = "and-peer", value_name = "NAME")]
         peers: Vec<String>,
+        /// Remove them even if saving stops, because fewer than 4 servers remain
+        #[arg(long)]
+        force: bool,
     },
     /// Change a member's role
     #[command(alias = "role")]
@@ -122,8 +125,8 @@ pub async fn run_member_command(session: &Session, command: MemberCommand) -> Re
                 [member.name.clone(), format_variant(member.role), member.peers.join(", ")]
             })?)
         }
-        MemberCommand::Remove { names, peers } => {
-            remove_access(session, RemovalRequest { members: names, peers, lost: false }).await
+        MemberCommand::Remove { names, peers, force } => {
+            remove_access(session, RemovalRequest { members: names, peers, lost: false, force }).await
         }
         MemberCommand::SetRole { name, role } => {
             let change = retry_change(session, |options| session.drive.set_role(&name, role, options));

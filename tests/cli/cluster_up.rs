@@ -52,3 +52,17 @@ async fn local_drive_starts_without_a_removed_peer_and_with_an_unwritable_demons
     assert_eq!(second_run.wait_for_exit_code().await?, Some(0));
     Ok(())
 }
+
+#[tokio::test]
+async fn removal_of_members_that_would_stop_all_saves_needs_force() -> Result<()> {
+    let user = User::create(None)?;
+    let command = "meshdrive --cluster-dir cluster --timeout 120s";
+    let mut cluster = user.spawn_command(&format!("{command} cluster up"))?;
+    cluster.read_until("Ctrl-C").await?;
+    let refusal = user.run_failing_script(&format!("{command} member remove ben carla"), 2).await?;
+    assert_contains(&refusal, &["nothing was removed", "kiruna-1", "calama-2", "only 2"]);
+    user.run_script(&format!("echo saved | {command} --peer kiruna-1 put - file")).await?;
+    let _removal = user.spawn_command(&format!("{command} member remove --force ben carla"))?;
+    user.retry_script(&format!("{command} --json status | grep -v '\"key_version\":1,'")).await?;
+    Ok(())
+}

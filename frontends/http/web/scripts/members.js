@@ -1,9 +1,9 @@
 /** The view of members, with an admin's invitations, changes of role and removals. */
 
 /** @import { Invitation, MemberInfo, RemovalRequest } from "#schemas" */
-import { callApi } from "#scripts/api.js";
+import { callApi, hasCode } from "#scripts/api.js";
 import { createElement, filterItems, getElement, renderList, setText } from "#scripts/dom.js";
-import { compareNames } from "#scripts/format.js";
+import { compareNames, describeError } from "#scripts/format.js";
 import { isAdmin, members, refreshIdentity } from "#scripts/identity.js";
 import { askQuestion, createButton, reportErrors, showMessage } from "#scripts/messages.js";
 import { validateName } from "#scripts/paths.js";
@@ -75,7 +75,12 @@ async function removeAccess(title, request) {
   const items =
     request.peers ?? members.filter(({ name }) => request.members?.includes(name)).flatMap(({ peers }) => peers);
   if ((await askQuestion({ title: `${title}?`, text, items, label: "Remove" })) !== null) {
-    await changeAccess("POST", "/v1/removals", request, "The removal is complete, and the drive has a new key.");
+    const sendRemoval = (force = false) => changeAccess("POST", "/v1/removals", { ...request, force }, "The removal is complete, and the drive has a new key.");
+await sendRemoval().catch(async (error) => {
+if (!hasCode(error, "invalid_request") || !request.members) { throw error; }
+const question = { title: `${title} by force?`, text: describeError(error), label: "Remove by force" };
+return (await askQuestion(question)) === null || sendRemoval(true);
+});
   }
 }
 

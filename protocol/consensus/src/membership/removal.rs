@@ -1,11 +1,13 @@
 //! Takes access away: removal of members and peers, and changes of role.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use meshdrive_core::content::REPLICA_COUNT;
 use meshdrive_core::encryption::SecretKey;
 use meshdrive_core::ids::{MemberId, RequestId};
 use meshdrive_core::interface::{ChangeOptions, DriveError, DriveResult, KeyRotation, RemovalRequest};
-use meshdrive_core::roster::{Role, Roster};
+use meshdrive_core::roster::{PeerKind, Role, Roster};
 use meshdrive_roster::{Removal, RosterChange, Rotation, find_member, get_current_role, is_same_name, revokes_writing};
 
 use crate::membership::admin_calls::AdminCall;
@@ -77,6 +79,32 @@ impl Membership {
         let removal = self.find_recorded_removal(request_id).unwrap_or_default();
         let roster = self.wait_until_removed(removal, timeout).await?;
         self.wait_for_cutover(&roster, timeout).await
+    }
+
+    /// Refuses to remove members with whose servers the drive would stop saving, unless `request` is forced.
+    pub fn check_remaining_servers(&self, request: &RemovalRequest) -> DriveResult<()> {
+        let (roster, pending_removal) = (self.roster.get_roster(), self.roster.get_pending_removal());
+        let is_checked = !(request.force || request.lost || request.members.is_empty());
+        // The removal itself reports an unknown name, which may also be that of an open ticket.
+        let mut request = request.clone();
+        request.members.retain(|name| find_member(&roster, name).is_some());
+        let Some(removal) = self.resolve_removal(&roster, &request).ok().filter(|_| is_checked) else { return Ok(()) };
+        let count_hosts = |removal: &Removal| {
+            let servers = removal
+                .iterate_remaining_peers(&roster)
+                .filter(|peer| peer.kind == PeerKind::Server && !peer.is_draining);
+            BTreeSet::from_iter(servers.map(|server| &server.host)).len()
+        };
+        let (host_count, min_host_count) = (count_hosts(&removal.merge(&pending_removal)), REPLICA_COUNT + 1);
+        if host_count >= min_host_count || count_hosts(&pending_removal) < min_host_count {
+            return Ok(());
+        }
+        let servers = removal.list_servers(&roster).into_iter().filter_map(|id| roster.get_peer(id));
+        let names = Vec::from_iter(servers.map(|server| server.name.as_str())).join(", ");
+        Err(DriveError::InvalidRequest(format!(
+            "nothing was removed: saves need servers on {min_host_count} hosts, and without {names} only {host_count} \
+             would remain. Join replacements first, or use force to stop all saving until then"
+        )))
     }
 
     pub(crate) fn find_recorded_removal(&self, request_id: RequestId) -> Option<Removal> {

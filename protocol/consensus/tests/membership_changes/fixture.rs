@@ -231,8 +231,9 @@ impl Drive {
     /// Has the admin remove `peers`, and returns the key version.
     pub fn remove_peers(&self, peers: &[u32], lost: bool) -> DriveResult<u32> {
         let peers = peers.iter().map(|id| format!("peer-{id}")).collect();
-        let removal =
-            self.get_membership(ADMIN).remove_access(RemovalRequest { members: Vec::new(), peers, lost }, TIMEOUT);
+        let removal = self
+            .get_membership(ADMIN)
+            .remove_access(RemovalRequest { members: Vec::new(), peers, lost, force: false }, TIMEOUT);
         Ok(self.simulation.block_on(removal)?.key_version)
     }
 }
@@ -247,5 +248,10 @@ pub fn create_identity(id: u32) -> Identity {
 }
 
 pub fn create_request(members: &[u32], lost: bool) -> RemovalRequest {
-    RemovalRequest { members: members.iter().map(|id| format!("member-{id}")).collect(), peers: Vec::new(), lost }
+    RemovalRequest {
+        members: members.iter().map(|id| format!("member-{id}")).collect(),
+        peers: Vec::new(),
+        lost,
+        force: false,
+    }
 }

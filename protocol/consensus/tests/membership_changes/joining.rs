@@ -155,7 +155,7 @@ fn keyed_removal_of_two_of_four_servers_spares_a_replacement() {
         (4..6).for_each(|id| drive.crash_peer(id));
         let remove_servers = |timeout| {
             let peers = vec!["peer-4".to_owned(), "peer-5".to_owned()];
-            let request = RemovalRequest { members: Vec::new(), peers, lost: true };
+            let request = RemovalRequest { members: Vec::new(), peers, lost: true, force: false };
             drive
                 .simulation
                 .block_on(drive.get_membership(ADMIN).remove_access(request, create_keyed_options("key", timeout)))

@@ -251,6 +251,8 @@ pub struct RemovalRequest {
     pub peers: Vec<String>,
     /// Declares that the removed servers are gone for good, so that catch-up and the removal stop waiting for them.
     pub lost: bool,
+    /// Removes members even if too few servers remain to save.
+    pub force: bool,
 }
 
 /// The servers that a recovery removes.

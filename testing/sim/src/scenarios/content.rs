@@ -117,7 +117,8 @@ fn removal_waits_until_the_replicas_of_its_server_are_copied() {
     simulation.block_on(append_body(&cluster, LAPTOP, "a", WriteOptions::default())).unwrap();
     let membership = &cluster.get_services(SERVER).unwrap().membership;
     let remove_server = || {
-        let request = RemovalRequest { members: Vec::new(), peers: vec![get_peer_name(PeerId(3))], lost: false };
+        let request =
+            RemovalRequest { members: Vec::new(), peers: vec![get_peer_name(PeerId(3))], lost: false, force: false };
         let result = simulation.block_on(membership.remove_access(request, DEFAULT_TIMEOUT));
         assert_eq!(cluster.checker.take_results().0, None);
         result

@@ -77,13 +77,16 @@ impl Administrator {
             Change::ReplaceAcceptors => self.replace_acceptors().await,
             Change::Join => self.enrol_peer().await,
             Change::RemovePeer if self.reserve_servers(&[peer]) => {
-                self.remove_peers(&[peer], RemovalRequest { members: Vec::new(), peers: vec![name], lost: false })
-                    .await;
+                self.remove_peers(
+                    &[peer],
+                    RemovalRequest { members: Vec::new(), peers: vec![name], lost: false, force: false },
+                )
+                .await;
             }
             Change::RemoveMember if self.reserve_servers(&member_peers) => {
                 self.remove_peers(
                     &member_peers,
-                    RemovalRequest { members: vec![member], peers: Vec::new(), lost: false },
+                    RemovalRequest { members: vec![member], peers: Vec::new(), lost: false, force: false },
                 )
                 .await;
             }
@@ -217,7 +220,7 @@ impl Administrator {
         }
         self.remove_peers(
             &[server],
-            RemovalRequest { members: Vec::new(), peers: vec![get_peer_name(server)], lost: true },
+            RemovalRequest { members: Vec::new(), peers: vec![get_peer_name(server)], lost: true, force: false },
         )
         .await;
     }

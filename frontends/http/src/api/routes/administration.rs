@@ -93,6 +93,8 @@ pub async fn list_members(State(backend): State<Backend>) -> ApiResult<Json<Memb
 }
 
 /// Remove a member and rotate the drive key (admin only)
+///
+/// It is refused if too few servers would remain to save. `POST /v1/removals` takes `force`.
 #[utoipa::path(
     delete, path = "/v1/members/{name}", tag = "membership",
     params(("name" = String, Path), KeyHeader),
