@@ -35,7 +35,7 @@ impl Network {
         is_slow
     }
 
-    fn get_median_delay(&self) -> Duration {
+    pub(crate) fn get_median_delay(&self) -> Duration {
         let mut cached = self.median_delay.0.lock();
         if let Some((delay, _)) = cached.filter(|(_, time)| time.elapsed() < MEDIAN_LIFETIME) {
             return delay;

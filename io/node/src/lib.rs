@@ -11,6 +11,7 @@ mod limits;
 mod metrics;
 mod network;
 pub mod provision;
+mod relay_announcements;
 mod relays;
 mod replica_listing;
 mod restarts;
@@ -35,6 +36,7 @@ use prometheus_client::registry::Registry;
 use crate::limits::LimitReloader;
 use crate::metrics::SaveMetrics;
 use crate::provision::DataDirectory;
+use crate::relay_announcements::RelayAnnouncer;
 use crate::runtime::TokioRuntime;
 use crate::usage::Usage;
 
@@ -47,6 +49,7 @@ pub struct Node {
     metrics: Registry,
     save_metrics: SaveMetrics,
     limit_reloader: LimitReloader,
+relay_announcer: Arc<RelayAnnouncer>,
     usage: Arc<Usage>,
     sync_reports: syncs::SyncReports,
 }
@@ -77,7 +80,8 @@ impl Node {
         let roster =
             RosterStore::start(environment.clone(), &directory.genesis, directory.identity.derive_grant_seed())?;
         let limit_reloader = LimitReloader::start(&directory, network.clone(), roster.clone());
-        network::follow_roster(network.clone(), roster.clone(), limit_reloader.watch_relays());
+let relay_announcer = RelayAnnouncer::start(environment.clone(), roster.clone());
+        network::follow_roster(network.clone(), roster.clone(), limit_reloader.watch_relays(), &relay_announcer);
         environment.spawn(directory.refresh_roster_file(roster.clone()));
         let services = Services::start(environment.clone(), roster.clone(), store, |block_service| block_service);
         network::admit_guests(&network, &roster, &services.membership);
@@ -101,7 +105,7 @@ impl Node {
             services,
             metrics,
             save_metrics,
-            limit_reloader,
+            limit_reloader, relay_announcer,
             usage,
             sync_reports: Default::default(),
         });

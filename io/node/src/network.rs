@@ -16,6 +16,7 @@ use tokio::sync::watch;
 
 use crate::limits::get_current_limits;
 use crate::provision::{DataDirectory, TlsListen};
+use crate::relay_announcements::{Announcement, RelayAnnouncer};
 use crate::relays::{RelayAddresses, apply_relays};
 
 /// The pause between requests for the record of this peer's removal.
@@ -73,21 +74,28 @@ fn bind_tls_listener(
     Ok(())
 }
 
-/// Keeps the peers that `network` admits equal to those in `roster`, and its routes in step with `relays`.
+/// Keeps the peers that `network` admits equal to those in `roster`, and its routes in step with `relays` and `announcer`.
 pub(crate) fn follow_roster(
     network: Arc<Network>,
     roster: Arc<RosterStore>,
     mut relays: watch::Receiver<RelayAddresses>,
+announcer: &RelayAnnouncer,
 ) {
+let mut announcement = announcer.announcement.subscribe();
+let set_roster = move |roster: &Arc<Roster>, relays: &RelayAddresses, announcement: &Option<Announcement>| {
+let announced = announcement.as_ref().and_then(|announcement| announcement.select_relay(roster));
+network.set_roster(apply_relays(apply_relays(roster.clone(), relays), &announced.unwrap_or_default()));
+};
     let mut current = roster.get_roster();
-    network.set_roster(apply_relays(current.clone(), &relays.borrow_and_update()));
+    set_roster(&current, &relays.borrow_and_update(), &announcement.borrow_and_update());
     tokio::spawn(async move {
         loop {
             tokio::select! {
                 newer = roster.wait_for_version(current.version + 1) => current = newer,
                 Ok(()) = relays.changed() => {}
+                Ok(()) = announcement.changed() => {}
             }
-            network.set_roster(apply_relays(current.clone(), &relays.borrow_and_update()));
+            set_roster(&current, &relays.borrow_and_update(), &announcement.borrow_and_update());
         }
     });
 }

@@ -12,7 +12,7 @@ use meshdrive_roster::is_same_name;
 /// Maps the name of a server to the `host:port` at which it accepts connections from other sites.
 pub(crate) type RelayAddresses = BTreeMap<String, String>;
 
-fn find_server(roster: &Roster, name: &str) -> Option<PeerId> {
+pub(crate) fn find_server(roster: &Roster, name: &str) -> Option<PeerId> {
     roster.iterate_servers().find(|server| is_same_name(&server.name, name)).map(|server| server.id)
 }
 

@@ -14,7 +14,7 @@ use crate::membership::service::Membership;
 /// The most names or numbers that one problem lists.
 const MAX_LISTED_COUNT: usize = 8;
 const RELAY_ADVICE: &str = "If all servers that accept inbound connections are gone, first forward a port to another \
-                            one, and name it under [relays] in the config.toml of each server.";
+                            one, and run `meshdrive relay set SERVER HOST:PORT` on one server of each site.";
 const REMOVAL_ADVICE: &str = "If they are gone for good, an admin must run `meshdrive peer remove --lost NAME...`.";
 pub(crate) const RECOVERY_ADVICE: &str =
     "If they are gone for good, an admin must run `meshdrive recover --lost NAME...`.";

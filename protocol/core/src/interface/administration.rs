@@ -28,6 +28,8 @@ pub trait Administration: Send + Sync {
     async fn render_metrics(&self) -> DriveResult<String>;
     /// Tests the connections from this peer to each site with a server.
     async fn check_network(&self) -> DriveResult<Vec<SiteConnectivity>>;
+/// Sets or clears the relay of this peer and of the servers of its site. It needs no quorum.
+async fn announce_relay(&self, relay: Option<super::RelayAddress>, timeout: Duration) -> DriveResult<super::RelayReport>;
     /// Returns the last report of each synchronized directory that uses this peer.
     async fn list_syncs(&self) -> DriveResult<Vec<SyncStatus>>;
     /// Replaces the report with the ID of `status`.

@@ -70,3 +70,20 @@ pub struct LinkRate {
     /// Whether the link was too fast to measure, and carries at least that.
     pub is_lower_bound: bool,
 }
+
+/// A server that accepts connections from other sites at an address that the roster does not have.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct RelayAddress {
+    /// The name of the server.
+    pub server: String,
+    /// Its public `host:port`.
+    pub address: String,
+}
+
+/// The result of a change of a site's relay.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct RelayReport {
+    /// The servers of the site that did not answer, or that do not take a relay from this peer.
+    pub missed_servers: Vec<String>,
+}
