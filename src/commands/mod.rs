@@ -140,9 +140,9 @@ pub enum ClientCommand {
     Status,
     /// Test the connections to each site, and show why one fails
     Netcheck,
-/// Reconnect this site after the loss of every site that accepts connections
-#[command(subcommand)]
-Relay(relay::RelayCommand),
+    /// Reconnect this site after the loss of every site that accepts connections
+    #[command(subcommand)]
+    Relay(relay::RelayCommand),
     /// Serve the web page on this machine, and print its link
     Web(web::WebArguments),
     /// Issue a ticket with which a new peer joins the drive
@@ -226,7 +226,7 @@ async fn run_client_command(command: ClientCommand, session: &Session) -> Result
         ClientCommand::Mount(arguments) => mount::mount_drive(session, arguments).await,
         #[cfg(target_os = "linux")]
         ClientCommand::Unsaved(arguments) => mount::run_unsaved_command(session, arguments).await,
-ClientCommand::Relay(command) => relay::run_relay_command(session, command).await,
+        ClientCommand::Relay(command) => relay::run_relay_command(session, command).await,
         ClientCommand::Netcheck => netcheck::check_network(session).await,
         ClientCommand::Sync(arguments) => sync::synchronize_directory(session, arguments).await,
         ClientCommand::Status => status::show_status(session).await,

@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use async_trait::async_trait;
-use meshdrive_core::interface::{RelayAddress, RelayReport, 
+use meshdrive_core::interface::{
     Administration, AuditPage, ChangeOptions, DirectoryPage, DriveResult, DriveSettings, Invitation, InvitationRequest,
-    KeyRotation, MemberInfo, PageRequest, PeerInfo, PurgeReport, RecoveryRequest, RemovalRequest, Role, SettingsChange,
-    SiteConnectivity, Status, SyncStatus, TicketInfo, UndoneList, WriteOptions,
+    KeyRotation, MemberInfo, PageRequest, PeerInfo, PurgeReport, RecoveryRequest, RelayAddress, RelayReport,
+    RemovalRequest, Role, SettingsChange, SiteConnectivity, Status, SyncStatus, TicketInfo, UndoneList, WriteOptions,
 };
 use meshdrive_core::path::DrivePath;
 use reqwest::Method;
@@ -47,13 +47,13 @@ impl Administration for HttpDrive {
         Ok(Call::new(self, Method::GET, "/v1/netcheck").receive_json::<ConnectivityList>().await?.sites)
     }
 
-async fn announce_relay(&self, relay: Option<RelayAddress>, timeout: Duration) -> DriveResult<RelayReport> {
-let call = match &relay {
-Some(relay) => Call::new(self, Method::PUT, "/v1/relay").with_json(relay),
-None => Call::new(self, Method::DELETE, "/v1/relay"),
-};
-call.with_timeout(timeout).receive_json().await
-}
+    async fn announce_relay(&self, relay: Option<RelayAddress>, timeout: Duration) -> DriveResult<RelayReport> {
+        let call = match &relay {
+            Some(relay) => Call::new(self, Method::PUT, "/v1/relay").with_json(relay),
+            None => Call::new(self, Method::DELETE, "/v1/relay"),
+        };
+        call.with_timeout(timeout).receive_json().await
+    }
 
     async fn list_syncs(&self) -> DriveResult<Vec<SyncStatus>> {
         Ok(Call::new(self, Method::GET, "/v1/syncs").receive_json::<SyncList>().await?.syncs)

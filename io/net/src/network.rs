@@ -452,7 +452,9 @@ impl Transport for Network {
         self.payload_io.get_reply_idle_time(peer)
     }
 
-fn get_common_delay(&self) -> Duration { self.get_median_delay() }
+    fn get_common_delay(&self) -> Duration {
+        self.get_median_delay()
+    }
 
     fn is_unresponsive(&self, peer: PeerId) -> bool {
         let tolerance = MIN_REPORTED_STALL + self.endpoint.ack_margin.get_duplication_delay();

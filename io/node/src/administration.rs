@@ -6,8 +6,8 @@ use std::time::Duration;
 use async_trait::async_trait;
 use meshdrive_core::interface::{
     Administration, AuditPage, ChangeOptions, DirectoryPage, DriveResult, DriveSettings, Invitation, InvitationRequest,
-    KeyRotation, MemberInfo, PageRequest, PeerInfo, PurgeReport, RecoveryRequest, RemovalRequest, Role, SettingsChange,
-    SiteConnectivity, Status, SyncStatus, TicketInfo, UndoneList, WriteOptions,
+    KeyRotation, MemberInfo, PageRequest, PeerInfo, PurgeReport, RecoveryRequest, RelayAddress, RelayReport,
+    RemovalRequest, Role, SettingsChange, SiteConnectivity, Status, SyncStatus, TicketInfo, UndoneList, WriteOptions,
 };
 use meshdrive_core::path::DrivePath;
 
@@ -37,6 +37,10 @@ impl Administration for Node {
 
     async fn check_network(&self) -> DriveResult<Vec<SiteConnectivity>> {
         Ok(self.check_sites().await)
+    }
+
+    async fn announce_relay(&self, relay: Option<RelayAddress>, timeout: Duration) -> DriveResult<RelayReport> {
+        self.relay_announcer.announce_relay(relay, timeout).await
     }
 
     async fn list_syncs(&self) -> DriveResult<Vec<SyncStatus>> {
@@ -74,6 +78,7 @@ impl Administration for Node {
     }
 
     async fn remove_access(&self, request: RemovalRequest, options: ChangeOptions) -> DriveResult<KeyRotation> {
+        self.membership.check_remaining_servers(&request)?;
         self.explain_result(self.membership.remove_access(request, options).await, REQUEST_OUTCOME)
     }
 

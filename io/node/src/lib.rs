@@ -49,7 +49,7 @@ pub struct Node {
     metrics: Registry,
     save_metrics: SaveMetrics,
     limit_reloader: LimitReloader,
-relay_announcer: Arc<RelayAnnouncer>,
+    relay_announcer: Arc<RelayAnnouncer>,
     usage: Arc<Usage>,
     sync_reports: syncs::SyncReports,
 }
@@ -80,7 +80,7 @@ impl Node {
         let roster =
             RosterStore::start(environment.clone(), &directory.genesis, directory.identity.derive_grant_seed())?;
         let limit_reloader = LimitReloader::start(&directory, network.clone(), roster.clone());
-let relay_announcer = RelayAnnouncer::start(environment.clone(), roster.clone());
+        let relay_announcer = RelayAnnouncer::start(environment.clone(), roster.clone());
         network::follow_roster(network.clone(), roster.clone(), limit_reloader.watch_relays(), &relay_announcer);
         environment.spawn(directory.refresh_roster_file(roster.clone()));
         let services = Services::start(environment.clone(), roster.clone(), store, |block_service| block_service);
@@ -105,7 +105,8 @@ let relay_announcer = RelayAnnouncer::start(environment.clone(), roster.clone())
             services,
             metrics,
             save_metrics,
-            limit_reloader, relay_announcer,
+            limit_reloader,
+            relay_announcer,
             usage,
             sync_reports: Default::default(),
         });

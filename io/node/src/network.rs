@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::Context;
 use futures::FutureExt;
 use meshdrive_consensus::membership::Membership;
-use meshdrive_core::roster::{Peer, PeerKind};
+use meshdrive_core::roster::{Peer, PeerKind, Roster};
 use meshdrive_core::signing::Identity;
 use meshdrive_net::{Network, NetworkOptions, RateLimits, TLS_PORT, call_as_guest};
 use meshdrive_roster::{RosterStore, SiteSettings};
@@ -79,13 +79,13 @@ pub(crate) fn follow_roster(
     network: Arc<Network>,
     roster: Arc<RosterStore>,
     mut relays: watch::Receiver<RelayAddresses>,
-announcer: &RelayAnnouncer,
+    announcer: &RelayAnnouncer,
 ) {
-let mut announcement = announcer.announcement.subscribe();
-let set_roster = move |roster: &Arc<Roster>, relays: &RelayAddresses, announcement: &Option<Announcement>| {
-let announced = announcement.as_ref().and_then(|announcement| announcement.select_relay(roster));
-network.set_roster(apply_relays(apply_relays(roster.clone(), relays), &announced.unwrap_or_default()));
-};
+    let mut announcement = announcer.announcement.subscribe();
+    let set_roster = move |roster: &Arc<Roster>, relays: &RelayAddresses, announcement: &Option<Announcement>| {
+        let announced = announcement.as_ref().and_then(|announcement| announcement.select_relay(roster));
+        network.set_roster(apply_relays(apply_relays(roster.clone(), relays), &announced.unwrap_or_default()));
+    };
     let mut current = roster.get_roster();
     set_roster(&current, &relays.borrow_and_update(), &announcement.borrow_and_update());
     tokio::spawn(async move {

@@ -77,11 +77,17 @@ impl RelayAnnouncer {
     }
 
     /// Sets or clears the relay on this peer and on the servers of its site.
-    pub(crate) async fn announce_relay(&self, relay: Option<RelayAddress>, timeout: Duration) -> DriveResult<RelayReport> {
+    pub(crate) async fn announce_relay(
+        &self,
+        relay: Option<RelayAddress>,
+        timeout: Duration,
+    ) -> DriveResult<RelayReport> {
         let topology = self.roster.get_topology();
         let request = AnnounceRelay(relay.map(|relay| create_announcement(&topology.roster, relay)).transpose()?);
         self.store_announcement(request.0.clone()).await?;
-        let servers = topology.iterate_servers().filter(|server| topology.is_local(server.id) && server.id != topology.local_peer);
+        let servers = topology
+            .iterate_servers()
+            .filter(|server| topology.is_local(server.id) && server.id != topology.local_peer);
         let call_server = async |server: &Peer| {
             let is_stored = self.environment.call(server.id, &request, timeout).await == Ok(true);
             (!is_stored).then(|| server.name.clone())
@@ -93,7 +99,8 @@ impl RelayAnnouncer {
         let roster = self.roster.get_roster();
         let (name, address) = self.announcement.borrow().as_ref()?.select_relay(&roster)?.pop_first()?;
         let site = &roster.get_site(roster.get_peer(find_server(&roster, &name)?)?).name;
-        let detail = format!("This peer reaches other sites through {name} at {address}, which the roster does not say.");
+        let detail =
+            format!("This peer reaches other sites through {name} at {address}, which the roster does not say.");
         let remedy = format!(
             "An admin must run `meshdrive peer set {name} --advertise {address}` and `meshdrive site set {site} --inbound`. \
              If the address is wrong, run `meshdrive relay clear` here."

@@ -93,6 +93,7 @@ impl Node {
         problems.extend(self.check_peer_versions(&roster));
         problems.extend(self.check_overload());
         problems.extend(self.limit_reloader.check_config());
+        problems.extend(self.relay_announcer.check_announcement());
         problems.extend(check_redundancy(&roster));
         problems.extend(replica_problems);
         problems.extend(self.pins.list_pins().into_iter().filter_map(|pin| pin.problem));

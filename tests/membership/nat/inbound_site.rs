@@ -95,13 +95,13 @@ fn forwarded_port_of_a_survivor_replaces_the_only_inbound_site() -> Result<()> {
     std::fs::write(admin.get_path("peer/config.toml"), format!("{config}[relays]\nnobody = '203.0.113.100:7410'\n"))?;
     admin.wait_for_problem("invalid_config", true)?;
     std::fs::write(admin.get_path("peer/config.toml"), config)?;
-assert_error_contains(admin.run_meshdrive("relay set nobody 203.0.113.100:7410"), "no server \"nobody\"");
-// Server 0 learns its address from the other server of its site, and the last site from its `config.toml`.
-for server in &servers[1..4] {
-server.run_meshdrive(&format!("relay set {relay_name} 203.0.113.100:7410"))?;
-}
-servers[0].wait_for_problem("unrecorded_relay", true)?;
-let edit_config = |command: &str| admin.run_script(&format!("cd $MESHDRIVE_DATA_DIR; {command}"));
+    assert_error_contains(admin.run_meshdrive("relay set nobody 203.0.113.100:7410"), "no server \"nobody\"");
+    // Server 0 learns its address from the other server of its site, and the last site from its `config.toml`.
+    for server in &servers[1..4] {
+        server.run_meshdrive(&format!("relay set {relay_name} 203.0.113.100:7410"))?;
+    }
+    servers[0].wait_for_problem("unrecorded_relay", true)?;
+    let edit_config = |command: &str| admin.run_script(&format!("cd $MESHDRIVE_DATA_DIR; {command}"));
     edit_config(&format!("printf '[relays]\\n{relay_name} = \"203.0.113.100:7410\"\\n' >> config.toml"))?;
     for command in [
         format!("peer set {relay_name} --advertise 203.0.113.100:7410"),
@@ -111,7 +111,7 @@ let edit_config = |command: &str| admin.run_script(&format!("cd $MESHDRIVE_DATA_
         retry_until_ok(|| admin.run_meshdrive(&command))?;
     }
     edit_config("sed -i '/^.relays/,$d' config.toml")?;
-servers.iter().try_for_each(|server| server.wait_for_problem("unrecorded_relay", false))?;
+    servers.iter().try_for_each(|server| server.wait_for_problem("unrecorded_relay", false))?;
     let ticket = admin.run_meshdrive("invite ops --kind server")?;
     let replacement = start_hub(50, &format!("join {ticket}"))?;
     save_file("after")?;

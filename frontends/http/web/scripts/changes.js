@@ -53,13 +53,13 @@ export async function refreshChanges(route, signal) {
  *
  * @param {VersionInfo} change
  */
-async function viewBefore({ path, deleted, kind, moved_to, saved_ns }) {
+async function viewBefore({ path, deleted, moved_to, saved_ns }) {
   // A number rounds `saved_ns` by less than a microsecond.
   const formatTimeNear = (/** @type {number} */ offsetNs) =>
     new Date(Math.floor((saved_ns + offsetNs) / 1e6)).toISOString();
   /** @type {DeletionStart} */
   const { before } =
-    deleted && kind === "directory" && !moved_to
+    deleted && !moved_to
       ? await callApi("GET", buildUrl("/v1/deletions", path, { at: formatTimeNear(1_001_000) }))
       : { before: formatTimeNear(-1000) };
   changeRoute({ view: "files", at: before, member: "", since: "" });

@@ -75,12 +75,20 @@ async function removeAccess(title, request) {
   const items =
     request.peers ?? members.filter(({ name }) => request.members?.includes(name)).flatMap(({ peers }) => peers);
   if ((await askQuestion({ title: `${title}?`, text, items, label: "Remove" })) !== null) {
-    const sendRemoval = (force = false) => changeAccess("POST", "/v1/removals", { ...request, force }, "The removal is complete, and the drive has a new key.");
-await sendRemoval().catch(async (error) => {
-if (!hasCode(error, "invalid_request") || !request.members) { throw error; }
-const question = { title: `${title} by force?`, text: describeError(error), label: "Remove by force" };
-return (await askQuestion(question)) === null || sendRemoval(true);
-});
+    const sendRemoval = (force = false) =>
+      changeAccess(
+        "POST",
+        "/v1/removals",
+        { ...request, force },
+        "The removal is complete, and the drive has a new key.",
+      );
+    await sendRemoval().catch(async (error) => {
+      if (!hasCode(error, "invalid_request") || !request.members) {
+        throw error;
+      }
+      const question = { title: `${title} by force?`, text: describeError(error), label: "Remove by force" };
+      return (await askQuestion(question)) === null || sendRemoval(true);
+    });
   }
 }
 

@@ -156,6 +156,7 @@ declare_methods! {
     1010 REPORT_USAGE: Members,
     1011 GET_USAGE_TOTALS: Members,
     1012 LIST_USAGE_REPORTS: Members,
+    1013 ANNOUNCE_RELAY: Members,
 }
 
 const _: () = {

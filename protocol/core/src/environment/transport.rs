@@ -123,8 +123,10 @@ pub trait Transport: Send + Sync {
         false
     }
 
-/// Returns the queueing delay that most of this peer's connections to servers have, and which is therefore its own.
-fn get_common_delay(&self) -> Duration { Duration::ZERO }
+    /// Returns the queueing delay that most of this peer's connections to servers have, and which is therefore its own.
+    fn get_common_delay(&self) -> Duration {
+        Duration::ZERO
+    }
 
     /// Returns the state of this peer's uplink. The default is for a transport that does not measure it.
     fn get_uplink_state(&self) -> Option<UplinkState> {

@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::interface::{
-    AuditPage, DirectoryPage, DriveError, DriveResult, DriveSettings, PageRequest, PurgeReport, SettingsChange,
-    SiteConnectivity, SyncStatus, TicketInfo, UndoneList, WriteOptions,
+    AuditPage, DirectoryPage, DriveError, DriveResult, DriveSettings, PageRequest, PurgeReport, RelayAddress,
+    RelayReport, SettingsChange, SiteConnectivity, SyncStatus, TicketInfo, UndoneList, WriteOptions,
 };
 use crate::path::DrivePath;
 pub use crate::roster::{LinkClass, PeerKind, Role};
@@ -28,8 +28,8 @@ pub trait Administration: Send + Sync {
     async fn render_metrics(&self) -> DriveResult<String>;
     /// Tests the connections from this peer to each site with a server.
     async fn check_network(&self) -> DriveResult<Vec<SiteConnectivity>>;
-/// Sets or clears the relay of this peer and of the servers of its site. It needs no quorum.
-async fn announce_relay(&self, relay: Option<super::RelayAddress>, timeout: Duration) -> DriveResult<super::RelayReport>;
+    /// Sets or clears the relay of this peer and of the servers of its site. It needs no quorum.
+    async fn announce_relay(&self, relay: Option<RelayAddress>, timeout: Duration) -> DriveResult<RelayReport>;
     /// Returns the last report of each synchronized directory that uses this peer.
     async fn list_syncs(&self) -> DriveResult<Vec<SyncStatus>>;
     /// Replaces the report with the ID of `status`.

@@ -9,6 +9,7 @@ pub(crate) mod openapi;
 mod parameter_names;
 mod pins;
 mod reads;
+mod relays;
 mod settings;
 mod syncs;
 mod tree_requests;
@@ -61,6 +62,7 @@ pub(crate) fn list_routes() -> Vec<UtoipaMethodRouter<Backend>> {
         routes!(events::subscribe_events),
         routes!(administration::get_status),
         routes!(administration::check_network),
+        routes!(relays::set_relay, relays::clear_relay),
         routes!(administration::get_space),
         routes!(administration::identify_drive),
         routes!(administration::render_metrics),

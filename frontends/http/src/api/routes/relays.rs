@@ -28,6 +28,9 @@ pub async fn set_relay(
     delete, path = "/v1/relay", tag = "membership",
     responses((status = OK, description = "This peer has forgotten the address", body = RelayReport))
 )]
-pub async fn clear_relay(State(backend): State<Backend>, Parsed(timeout): Parsed<Duration>) -> ApiResult<Json<RelayReport>> {
+pub async fn clear_relay(
+    State(backend): State<Backend>,
+    Parsed(timeout): Parsed<Duration>,
+) -> ApiResult<Json<RelayReport>> {
     Ok(Json(backend.administration.announce_relay(None, timeout).await?))
 }

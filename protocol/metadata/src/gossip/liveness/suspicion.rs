@@ -101,7 +101,8 @@ impl ServerLiveness {
     async fn monitor_reply(self: Arc<Self>, server: PeerId, mut reply: impl Future<Output = bool> + Unpin) {
         let (environment, start_time) = (&self.environment, self.environment.get_time());
         // If this peer's own link is slow, all replies are late.
-let half_timeout = self.suspicions.get_reply_timeout(start_time) / 2 + environment.transport.get_common_delay() * REPLY_TIME_FACTOR;
+        let half_timeout = self.suspicions.get_reply_timeout(start_time) / 2
+            + environment.transport.get_common_delay() * REPLY_TIME_FACTOR;
         let result = match environment.run_with_timeout(half_timeout, &mut reply).await {
             Err(_) => environment.run_with_timeout(half_timeout, &mut reply).await,
             result => result,
