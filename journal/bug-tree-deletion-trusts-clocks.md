@@ -14,6 +14,7 @@ has the same record as one that a right clock made 20 s earlier. These were cons
 | Refuse every file of the last minute, or with a time in the future | `put f; rm -r` would fail, and a larger error still passes. |
 | List twice and compare | A save can precede both listings of its directory. |
 | Read a position of every shard at the start | The logs of a shard have no common order. Adding one changes the commit protocol and the wire. |
+| Ask a quorum of acceptors whether they first voted within the request's duration | One more round for each recent file, and acceptors would have to store a local time for each vote. |
 
 A save after its directory was listed is refused by its etag, whatever the clocks say.
 

@@ -5,8 +5,7 @@ use clap::Args;
 use futures::{StreamExt, TryStreamExt, future};
 use indicatif::ProgressBar;
 use meshdrive_client::retry_write;
-use meshdrive_client::shapefile::PartName;
-use meshdrive_client::shapefile_restores::{PartRestore, ShapefileRestore};
+use meshdrive_client::shapefile::{PartName, PartRestore, ShapefileRestore};
 use meshdrive_client::trees::{
     StartTime, TreeStep, build_expired_error, plan_restore, plan_undeletion, restore_ancestors, stream_history,
 };

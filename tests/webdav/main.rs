@@ -11,3 +11,4 @@ mod rclone;
 mod replacements;
 mod resources;
 mod saves;
+mod shapefiles;

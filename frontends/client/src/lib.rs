@@ -34,7 +34,6 @@ mod reader;
 mod request_body;
 mod retry;
 pub mod shapefile;
-pub mod shapefile_restores;
 pub mod sqlite_files;
 pub mod trees;
 mod version_order;

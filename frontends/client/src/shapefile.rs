@@ -1,47 +1,17 @@
-//! The names and headers of the parts of a shapefile.
+//! The parts of a shapefile: their headers, their history, and their restore.
 
-use meshdrive_core::path::DrivePath;
+mod history;
+mod restores;
 
-/// The parts, by index.
-const EXTENSIONS: [&str; PART_COUNT] = ["shp", "shx", "dbf", "prj", "cpg", "qix", "sbn", "sbx"];
-/// The number of extensions that a part can have.
-pub const PART_COUNT: usize = 8;
-/// The index of the `.shp`, whose lease and etag stand for all parts.
-pub const MAIN_PART: usize = 0;
-/// The parts below this index have one record for each feature.
-pub const RECORD_PART_COUNT: usize = 3;
-/// The parts from this index on are spatial indexes, which programs rebuild.
-pub const FIRST_INDEX_PART: usize = 5;
+pub use meshdrive_core::shapefile::*;
+
+pub use self::history::{Certainty, ShapefileHistory, ShapefileState};
+pub use self::restores::{PartRestore, ShapefileRestore};
+
 /// The length of the header of a `.shp` or `.shx`.
 pub const HEADER_BYTES: u64 = 100;
 const FILE_CODE: [u8; 4] = 9994_u32.to_be_bytes();
 const INDEX_RECORD_BYTES: u64 = 8;
-
-/// A path with the extension of a part. It belongs to a shapefile if the `.shp` exists.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct PartName {
-    /// The folded path of the `.shp`.
-    pub key: String,
-    /// The index of the extension.
-    pub index: usize,
-    stem: String,
-}
-
-impl PartName {
-    /// Returns `None` unless `path` has the extension of a part.
-    pub fn parse(path: &DrivePath) -> Option<Self> {
-        let (stem, extension) = path.as_str().rsplit_once('.')?;
-        let index = EXTENSIONS.iter().position(|known| known.eq_ignore_ascii_case(extension))?;
-        let mut name = Self { key: String::new(), index, stem: stem.to_owned() };
-        name.key = name.create_path(MAIN_PART).fold();
-        Some(name)
-    }
-
-    /// Returns the path of the part with `index` of the same shapefile.
-    pub fn create_path(&self, index: usize) -> DrivePath {
-        format!("{}.{}", self.stem, EXTENSIONS[index]).parse().expect("all extensions have the same length")
-    }
-}
 
 /// The header and the size of the `.shp`, the `.shx` and the `.dbf`.
 pub type PartHeaders = [(Vec<u8>, u64); RECORD_PART_COUNT];

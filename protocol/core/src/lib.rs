@@ -25,6 +25,7 @@ pub mod liveness;
 pub mod path;
 pub mod record;
 pub mod roster;
+pub mod shapefile;
 pub mod signing;
 pub mod token_bucket;
 pub mod topology;

@@ -16,6 +16,7 @@ mod partial_moves;
 mod pins;
 mod roster_lease;
 mod round_trips;
+mod shapefiles;
 mod slow_uplinks;
 
 use std::sync::Arc;

@@ -4,13 +4,17 @@
 
 use std::time::{Duration, SystemTime};
 
-use axum::http::{HeaderMap, HeaderValue};
+use axum::http::{HeaderMap, HeaderValue, header};
 use headers::{ETag, Header, HeaderMapExt, IfMatch, IfNoneMatch, IfUnmodifiedSince};
-use meshdrive_core::interface::{DriveError, DriveResult, VersionInfo};
+use meshdrive_core::interface::{DriveError, DriveResult, Etag, VersionInfo};
 
 /// Checks the conditions of a write in place of `current`. Returns whether `If-Match` names its etag.
 pub fn check_write_conditions(headers: &HeaderMap, current: Option<&VersionInfo>) -> DriveResult<bool> {
-    match check_conditions(headers, current)? {
+    // A repetition of a `.shp` stands for the version that it repeats.
+    let base = headers.get(header::IF_MATCH).and_then(|value| value.to_str().ok()).map(Etag::from);
+    let repeated = current.zip(base).filter(|(current, base)| current.etag.accepts_base(*base));
+    let repeated = repeated.map(|(current, etag)| VersionInfo { etag, ..current.clone() });
+    match check_conditions(headers, repeated.as_ref().or(current))? {
         true => Err(create_refusal(current)),
         false => Ok(parse_etags::<IfMatch>(headers)?.is_some_and(|etags| !etags.is_any())),
     }

@@ -114,7 +114,9 @@ impl WebDav {
 
     fn evaluate_condition(&self, condition: &Condition, resource: &Resource) -> bool {
         let is_match = match &condition.operand {
-            Operand::Etag(etag) => resource.get_etag() == Some(etag.as_str().into()),
+            Operand::Etag(etag) => {
+                resource.get_etag().is_some_and(|current| current.accepts_base(etag.as_str().into()))
+            }
             Operand::LockToken(token) => self.locks.list_locks(&resource.path).iter().any(|lock| lock.token == *token),
         };
         is_match != condition.is_negated

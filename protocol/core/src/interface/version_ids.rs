@@ -43,6 +43,12 @@ impl Etag {
         self.epoch
     }
 
+    /// Returns whether a write with the etag `base` may replace this version: it is that version, or only repetitions
+    /// of a `.shp` have followed it. Those keep the first bytes of its salt.
+    pub fn accepts_base(self, base: Self) -> bool {
+        self.salt == base.salt && self.version >= base.version
+    }
+
     /// Returns the version number, or 0 for [`Self::NONE`] and [`Self::UNMATCHED`].
     pub fn get_version(self) -> Version {
         self.version

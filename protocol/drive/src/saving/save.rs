@@ -77,6 +77,7 @@ impl FileSaver {
         if let Some(body) =
             chunker.peek_whole_body().filter(|body| is_plain_append && body.len() <= MAX_FORWARDED_BYTES)
             && !write.has_proposed_parent()
+            && !write.may_repeat_main_part()
         {
             write.set_body(&mode, BodyDigest::compute(body));
             return self.append_across_moves(write, Bytes::copy_from_slice(body)).await;
@@ -244,6 +245,10 @@ impl FileSaver {
         timeout: Duration,
         queue_wait: QueueWait,
     ) -> DriveResult<VersionInfo> {
+        if let Some(saved) = write.commit_part(content, None).await? {
+            self.record_saved(write, content);
+            return Ok(saved);
+        }
         let mut commit = write.begin_commit(timeout, queue_wait).await?;
         if !content.has_voters() {
             // The round trip for the receipts overlaps that of a Prepare.

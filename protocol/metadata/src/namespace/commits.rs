@@ -8,6 +8,7 @@ use meshdrive_core::ids::{Slot, Version};
 use meshdrive_core::interface::{Attributes, DriveResult, Etag, VersionInfo};
 use meshdrive_core::record::LogId;
 
+use crate::namespace::shapefiles::NoContent;
 use crate::namespace::versions::{LogState, NewVersion};
 use crate::namespace::writes::new_directories::ProposedDirectory;
 use crate::namespace::writes::operations::Operation;
@@ -136,7 +137,11 @@ impl PendingWrite<'_> {
 
     /// Deletes the file.
     pub async fn commit_deletion(self) -> DriveResult<VersionInfo> {
-        self.with_operation(Operation::DeleteFile).commit_change(Change::Deletion).await
+        let write = self.with_operation(Operation::DeleteFile);
+        match write.commit_part(&mut NoContent, None).await? {
+            Some(tombstone) => Ok(tombstone),
+            None => write.commit_change(Change::Deletion).await,
+        }
     }
 
     /// Saves the existing file or directory with the attributes in the write's options.

@@ -10,6 +10,7 @@ use meshdrive_core::path::{DrivePath, fold_name};
 use crate::gossip::{ReadPolicy, Visibility};
 use crate::namespace::confirmed_paths::build_moved_error;
 use crate::namespace::errors::build_conflict;
+use crate::namespace::shapefiles::NoContent;
 use crate::namespace::versions::NewVersion;
 use crate::namespace::writes::operations::Operation;
 use crate::namespace::{BaseRule, FileVersion, LogState, Namespace, PendingWrite, Selection, WriteStep};
@@ -81,6 +82,9 @@ impl PendingWrite<'_> {
     }
 
     pub(crate) async fn commit_copy(&self, original: &FileVersion) -> DriveResult<VersionInfo> {
+        if let Some(saved) = self.commit_part(&mut NoContent, Some(original)).await? {
+            return Ok(saved);
+        }
         self.predict_head().await;
         let mut commit = self.begin_commit(self.options.timeout, QueueWait::WhileProgressing).await?;
         let committed = loop {

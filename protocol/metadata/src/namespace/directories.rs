@@ -21,13 +21,18 @@ use crate::namespace::{BaseRule, FileVersion, Namespace, PendingWrite, WriteStep
 /// How often the creator of a missing directory checks whether another peer has created it.
 const CREATION_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
-/// Lets one of many concurrent writes into a missing directory create it; the others then find it locally.
-/// The first byte of the name hash selects the lock.
-pub(crate) struct CreationLocks(Vec<Mutex<()>>);
+/// Locks that the first byte of a name hash selects.
+pub(crate) struct NameLocks(Vec<Mutex<()>>);
 
-impl Default for CreationLocks {
+impl Default for NameLocks {
     fn default() -> Self {
         Self((0..=u8::MAX).map(|_| Mutex::new(())).collect())
+    }
+}
+
+impl NameLocks {
+    pub fn get_lock(&self, first_hash_byte: u8) -> &Mutex<()> {
+        &self.0[usize::from(first_hash_byte)]
     }
 }
 
@@ -114,7 +119,8 @@ impl PendingWrite<'_> {
         if let Some(version) = self.find_local_directory().await? {
             return Ok(version);
         }
-        let lock = &self.namespace.creation_locks.0[usize::from(self.get_file_key().name_hash.0[0])];
+        // One of many concurrent writes into a missing directory creates it; the others then find it locally.
+        let lock = self.namespace.creation_locks.get_lock(self.get_file_key().name_hash.0[0]);
         let _guard =
             self.namespace.environment.run_with_timeout(self.options.timeout, lock.lock()).await.map_err(|error| {
                 DriveError::Unavailable(format!(

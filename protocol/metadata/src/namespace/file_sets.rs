@@ -3,7 +3,8 @@
 use std::collections::BTreeSet;
 
 use async_trait::async_trait;
-use futures::future::{BoxFuture, try_join_all};
+use futures::FutureExt;
+use futures::future::{BoxFuture, ready, try_join_all};
 use meshdrive_core::content::Content;
 use meshdrive_core::entry::EntryKind;
 use meshdrive_core::ids::{FileKey, Version};
@@ -34,8 +35,6 @@ impl Namespace {
             let detail = format!("{:?} appears twice in the file set", repeated.location.path.as_str());
             return Err(DriveError::InvalidRequest(detail));
         }
-        let is_deletion = |write: &PendingWrite| matches!(write.operation, Some(Operation::DeleteFile));
-        let deletion_flags = writes.iter().map(is_deletion).collect();
         let originals = try_join_all(writes.iter().map(|write| async move {
             let Some(Operation::Copy { source, version }) = write.operation.clone().filter(|_| !is_saved) else {
                 return Ok(None);
@@ -48,13 +47,13 @@ impl Namespace {
             Err(_) if matches!(writes[0].probe_log().await, Ok(Probe::Decided(_))) => (Vec::new(), true),
             Err(error) => return Err(error),
         };
+        let mut plan = FileSetPlan::new(writes, builders, originals);
         let mut writes = writes.to_vec();
         let parts = writes.iter_mut().map(|write| (write.location.path.fold(), write.operation.take())).collect();
         writes[0].operation = Some(Operation::FileSet(parts));
         writes[0].is_saved = is_saved;
         writes[0].links = Vec::from_iter(BTreeSet::from_iter(writes.iter().flat_map(|write| write.links.clone())));
-        let writes = &writes[..];
-        self.commit_transaction(writes, &mut FileSetPlan { writes, builders, deletion_flags, originals }).await
+        self.commit_with_main_parts(&writes, &mut plan).await
     }
 }
 
@@ -70,13 +69,17 @@ impl PendingWrite<'_> {
     }
 }
 
-struct FileSetPlan<'a, B> {
+pub(crate) struct FileSetPlan<'a, B> {
     writes: &'a [PendingWrite<'a>],
     builders: &'a mut [B],
-    /// Whether the write at each index deletes its file.
-    deletion_flags: Vec<bool>,
     /// The version that the write at each index copies.
     originals: Vec<Option<FileVersion>>,
+}
+
+impl<'a, B> FileSetPlan<'a, B> {
+    pub fn new(writes: &'a [PendingWrite<'a>], builders: &'a mut [B], originals: Vec<Option<FileVersion>>) -> Self {
+        Self { writes, builders, originals }
+    }
 }
 
 #[async_trait]
@@ -85,7 +88,8 @@ impl<B: ContentBuilder> TransactionPlan for FileSetPlan<'_, B> {
         let mut versions = Vec::new();
         for ((write, builder), state) in self.writes.iter().zip(self.builders.iter_mut()).zip(states) {
             let base = write.check_file_base(state)?;
-            let kind = if self.deletion_flags[versions.len()] { EntryKind::Tombstone } else { EntryKind::File };
+            let is_deletion = matches!(write.operation, Some(Operation::DeleteFile));
+            let kind = if is_deletion { EntryKind::Tombstone } else { EntryKind::File };
             let original = self.originals[versions.len()].as_ref();
             versions.push(async move {
                 if let Some(original) = original {
@@ -100,6 +104,6 @@ impl<B: ContentBuilder> TransactionPlan for FileSetPlan<'_, B> {
     }
 
     fn wait_for_receipts(&self, index: usize) -> BoxFuture<'static, Option<Content>> {
-        self.builders[index].wait_for_receipts()
+        self.builders.get(index).map_or_else(|| ready(None).boxed(), B::wait_for_receipts)
     }
 }

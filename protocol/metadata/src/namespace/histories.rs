@@ -10,6 +10,7 @@ use meshdrive_core::interface::{
     Consistency, DriveResult, HistoryPage, MoveTracing, PageRequest, VersionInfo, format_history_cursor,
 };
 use meshdrive_core::path::DrivePath;
+use meshdrive_core::shapefile::PartName;
 
 use crate::gossip::{ReadPolicy, Visibility};
 use crate::namespace::errors::build_not_found;
@@ -187,13 +188,7 @@ impl Namespace {
 
     /// Returns the other version of the move that added `version`, if a move did.
     async fn find_counterpart(&self, version: &FileVersion, timeout: Duration) -> DriveResult<Option<FileVersion>> {
-        let other_parts = version.entry.transaction.as_ref().map(|transaction| &transaction.other_parts[..]);
-        let Some(&[(file_key, number)]) = other_parts else { return Ok(None) };
-        let Some(other) = self.find_kept_version(file_key, number, timeout).await? else { return Ok(None) };
-        // The secondary of a large file set also names one part, which names all.
-        if other.entry.transaction.as_ref().is_none_or(|transaction| transaction.other_parts.len() > 1) {
-            return Ok(None);
-        }
+        let Some(other) = self.find_possible_counterpart(version, timeout).await? else { return Ok(None) };
         let (tombstone, copy) = match (version.is_tombstone(), other.is_tombstone()) {
             (true, false) => (version, &other),
             (false, true) => (&other, version),
@@ -204,6 +199,36 @@ impl Namespace {
         let get_attributes = |version: &FileVersion| (version.manifest.size, version.manifest.modified_ns);
         let is_move = original.is_some_and(|original| get_attributes(&original) == get_attributes(copy));
         Ok(is_move.then_some(other))
+    }
+
+    /// The first two parts of a move are its ends, and at most two repeat a `.shp`. The parts of a shapefile may also
+    /// move together, to the same names in another directory.
+    async fn find_possible_counterpart(
+        &self,
+        version: &FileVersion,
+        timeout: Duration,
+    ) -> DriveResult<Option<FileVersion>> {
+        let other_parts = version.entry.transaction.as_ref().map_or(&[][..], |transaction| &transaction.other_parts);
+        let name = &version.manifest.name;
+        let is_part = name.parse().is_ok_and(|path| PartName::parse(&path).is_some());
+        let Some(&(first_key, first_number)) = other_parts.first().filter(|_| is_part || other_parts.len() <= 2) else {
+            return Ok(None);
+        };
+        let first = self.find_kept_version(first_key, first_number, timeout).await?;
+        // Only the primary of a large transaction names all parts.
+        let first_parts = first.iter().flat_map(|first| &first.entry.transaction).flat_map(|other| &other.other_parts);
+        let has_same_name = |(file_key, _): &&(FileKey, Version)| {
+            is_part
+                && file_key.directory != version.file_key.directory
+                && self.derive_child_key(file_key.directory, name).as_ref() == Ok(file_key)
+        };
+        match other_parts.iter().chain(first_parts.clone()).find(has_same_name) {
+            Some(&(file_key, number)) if file_key != first_key => {
+                self.find_kept_version(file_key, number, timeout).await
+            }
+            None if first_parts.map(|(file_key, _)| file_key).next() != Some(&version.file_key) => Ok(None),
+            _ => Ok(first),
+        }
     }
 
     async fn find_kept_version(

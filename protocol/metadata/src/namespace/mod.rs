@@ -27,6 +27,7 @@ mod reads;
 mod replaced_trees;
 mod resolution;
 mod settlement;
+mod shapefiles;
 mod shared_calls;
 mod stored_trees;
 mod transactions;
@@ -62,7 +63,8 @@ pub struct Namespace {
     metadata_reader: Arc<MetadataReader>,
     copier: Arc<dyn ContentCopier>,
     retainer: Option<Arc<dyn VersionRetainer>>,
-    creation_locks: Arc<directories::CreationLocks>,
+    creation_locks: Arc<directories::NameLocks>,
+    main_part_locks: Arc<directories::NameLocks>,
     directory_proposals: Arc<writes::new_directories::DirectoryProposals>,
     directory_reads: Arc<confirmed_paths::DirectoryReads>,
     move_cache: Arc<moved_retries::MoveCache>,
@@ -88,6 +90,7 @@ impl Namespace {
             copier,
             retainer,
             creation_locks,
+            main_part_locks: Arc::default(),
             directory_proposals,
             directory_reads,
             move_cache,

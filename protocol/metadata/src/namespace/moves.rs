@@ -123,7 +123,7 @@ impl Namespace {
             new_ancestors: Vec::new(),
             uncopied_source: None,
         };
-        let mut versions = self.commit_transaction(&writes, &mut plan).await?;
+        let mut versions = self.commit_with_main_parts(&writes, &mut plan).await?;
         if let Some(replaced) = replaced
             && let Err(error) = self.delete_replaced_tree(replaced).await
         {

@@ -24,6 +24,7 @@ use crate::gossip::ReadPolicy;
 use crate::namespace::reads::MAX_PAGE_LENGTH;
 use crate::namespace::replaced_trees::ReplacedDirectory;
 use crate::namespace::resolution::Directory;
+use crate::namespace::writes::WriteOrigin;
 use crate::namespace::writes::operations::Operation;
 use crate::namespace::{BaseRule, FileVersion, Namespace, PendingWrite};
 
@@ -345,7 +346,10 @@ impl Namespace {
         let directory = Directory::from_id(base.file_key.directory, DrivePath::ROOT);
         let location = self.locate_child(&directory, &base.manifest.name)?;
         let options = WriteOptions { base_etag: Some(base.get_etag()), ..WriteOptions::default() };
-        Ok(self.begin_write_at(location, BaseRule::RequiredIfExists, options))
+        Ok(PendingWrite {
+            origin: WriteOrigin::Recovery,
+            ..self.begin_write_at(location, BaseRule::RequiredIfExists, options)
+        })
     }
 }
 

@@ -19,7 +19,7 @@ use meshdrive_core::interface::{DriveError, DriveResult, VersionInfo};
 use meshdrive_core::record::{Intent, LogId};
 
 use crate::namespace::versions::{LogState, NewVersion};
-use crate::namespace::writes::Probe;
+use crate::namespace::writes::{Probe, WriteOrigin};
 use crate::namespace::{FileVersion, Namespace, PendingWrite};
 
 /// The shortest mean delay before an aborted transaction runs again.
@@ -234,16 +234,33 @@ impl Namespace {
         own_versions: &[FileVersion],
     ) -> DriveResult<Vec<VersionInfo>> {
         let primary = writes[0].find_own_version(committed)?;
-        let transaction = primary.entry.transaction.as_ref().ok_or_else(|| writes[0].build_key_reuse_error())?;
+        let (repetitions, path_writes): (Vec<_>, Vec<_>) = (writes.iter())
+            .filter(|write| !write.get_file_key().is_internal())
+            .partition(|write| write.origin == WriteOrigin::Repetition);
+        let write_count = path_writes.len();
+        let transaction = match &primary.entry.transaction {
+            // An earlier call has found no `.shp` to repeat.
+            None if write_count == 1 && !repetitions.is_empty() => {
+                return Ok(vec![writes[0].acknowledge_version(&primary).await?]);
+            }
+            transaction => transaction.as_ref().ok_or_else(|| writes[0].build_key_reuse_error())?,
+        };
         let is_part =
             |version: &&FileVersion| version.entry.transaction.as_ref().is_some_and(|own| own.id == transaction.id);
         let known_versions: Vec<&FileVersion> = own_versions.iter().chain([&primary]).filter(is_part).collect();
-        let path_writes = writes.iter().filter(|write| !write.get_file_key().is_internal());
-        if path_writes.clone().count() != transaction.other_parts.len() + 1 {
+        // Each write may have added the repetition of a `.shp`.
+        let max_part_count = write_count + path_writes.iter().filter(|write| write.may_repeat_main_part()).count();
+        if !(write_count..=max_part_count).contains(&(transaction.other_parts.len() + 1)) {
             return Err(writes[0].build_key_reuse_error());
         }
         // The parts are in the order of the writes, whose paths may lead to other logs by now.
         let positions = [(primary.file_key, primary.entry.version)].into_iter().chain(transaction.other_parts.clone());
+        let repeated_parts = repetitions.into_iter().filter_map(|write| {
+            Some((write, *transaction.other_parts.iter().find(|(file_key, _)| *file_key == write.get_file_key())?))
+        });
+        let (path_writes, positions): (Vec<_>, Vec<_>) =
+            path_writes.into_iter().zip(positions).chain(repeated_parts).unzip();
+        let path_writes = path_writes.iter();
         let known_versions = &known_versions;
         let versions =
             try_join_all(path_writes.clone().zip(positions).map(|(write, (file_key, version))| async move {
@@ -262,7 +279,10 @@ impl Namespace {
         try_join_all(path_writes.clone().zip(&versions).map(|(write, version)| write.retain_version(version))).await?;
         // A pin's download may have taken long.
         let versions = try_join_all(versions.iter().map(|version| writes[0].collect_replicas(version))).await?;
-        Ok(path_writes.zip(&versions).map(|(write, version)| write.make_version_visible(version)).collect())
+        let mut saved =
+            Vec::from_iter(path_writes.zip(&versions).map(|(write, version)| write.make_version_visible(version)));
+        saved.truncate(write_count);
+        Ok(saved)
     }
 }
 

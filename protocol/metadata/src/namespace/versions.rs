@@ -123,6 +123,8 @@ pub(crate) struct NewVersion {
     pub content: PreparedContent,
     /// The time that the parts of a transaction share, so that no past tree has only some. By default that of the seal.
     pub saved_ns: Option<i64>,
+    /// Whether it only repeats a `.shp`, so that the etag of its predecessor stays a valid base.
+    pub is_repetition: bool,
 }
 
 impl NewVersion {
@@ -141,6 +143,7 @@ impl NewVersion {
             },
             content: PreparedContent::default(),
             saved_ns: None,
+            is_repetition: false,
         }
     }
 
@@ -185,6 +188,7 @@ impl Namespace {
             manifest,
             content: PreparedContent::default(),
             saved_ns: None,
+            is_repetition: false,
         }
     }
 
@@ -224,7 +228,11 @@ impl Namespace {
             conflict.other_member.get_or_insert_with(|| self.get_member_and_peer_names(self.environment.peer_id).0);
             conflict.check_names()?;
         }
-        let drive_key = self.get_drive_key(state.key_version)?;
+        let (drive_key, mut salt) = (self.get_drive_key(state.key_version)?, self.environment.generate_bytes::<16>());
+        if let Some(base) = state.current.as_ref().filter(|_| new_version.is_repetition) {
+            // See `Etag::accepts_base`. The other 8 random bytes still give the manifest a key of its own.
+            salt[..8].copy_from_slice(&base.entry.manifest.salt[..8]);
+        }
         let entry = Entry {
             version,
             kind: new_version.kind,
@@ -236,12 +244,7 @@ impl Namespace {
             transaction: None,
             previous_part_version: state.current.as_ref().map_or(0, |base| base.entry.get_last_part_version()),
             ancestry: Default::default(),
-            manifest: manifest.seal(
-                &drive_key,
-                state.key_version,
-                (state.file_key, version),
-                self.environment.generate_bytes(),
-            ),
+            manifest: manifest.seal(&drive_key, state.key_version, (state.file_key, version), salt),
         };
         Ok(FileVersion { file_key: state.file_key, entry, manifest, is_damaged: false })
     }

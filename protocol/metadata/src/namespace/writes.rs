@@ -40,6 +40,16 @@ pub enum BaseRule {
     Required,
 }
 
+/// Who has asked for a write.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum WriteOrigin {
+    Client,
+    /// The deletion or the recovery of an entry to which no path leads.
+    Recovery,
+    /// The peer repeats a `.shp` in the transaction of another part.
+    Repetition,
+}
+
 /// A write whose path is resolved.
 #[derive(Clone)]
 pub struct PendingWrite<'a> {
@@ -47,6 +57,7 @@ pub struct PendingWrite<'a> {
     pub(crate) location: Location,
     pub(crate) base_rule: BaseRule,
     pub(crate) options: WriteOptions,
+    pub(crate) origin: WriteOrigin,
     pub(crate) request_id: RequestId,
     pub(crate) operation: Option<Operation>,
     /// The directory of `location`, if its creation was not decided when the write began.
@@ -99,6 +110,7 @@ impl Namespace {
             location,
             base_rule,
             options,
+            origin: WriteOrigin::Client,
             request_id: RequestId(request_id),
             operation: None,
             parent: None,
@@ -257,7 +269,7 @@ impl PendingWrite<'_> {
     pub(crate) fn check_base<'s>(&self, state: &'s LogState) -> DriveResult<Option<&'s FileVersion>> {
         let describe = |version| Box::new(self.namespace.describe_version(&self.location.parent, version));
         match (&self.options.base_etag, &state.current, state.get_existing()) {
-            (Some(etag), Some(current), _) if *etag != current.get_etag() => {
+            (Some(etag), Some(current), _) if !current.get_etag().accepts_base(*etag) => {
                 Err(DriveError::StaleVersion(Some(describe(current))))
             }
             (_, _, None) if matches!(self.base_rule, BaseRule::Required | BaseRule::OptionalButExists) => {

@@ -2,7 +2,7 @@
 
 use axum::Json;
 use axum::extract::State;
-use meshdrive_client::shapefile_restores::ShapefileRestore;
+use meshdrive_client::shapefile::ShapefileRestore;
 use meshdrive_client::trees::restore_ancestors;
 use meshdrive_core::interface::{Consistency, ReadOptions, VersionInfo, WriteOptions};
 

@@ -5,5 +5,6 @@ mod locking;
 mod propfind;
 mod proppatch;
 mod replacement;
+mod shapefile_moves;
 mod transfers;
 mod trees;

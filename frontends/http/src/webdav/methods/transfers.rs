@@ -52,8 +52,20 @@ impl WebDav {
 
     /// The destination is replaced in one atomic step. A file becomes the next version of the file that it replaces.
     pub(crate) async fn move_resource(&self, request: &DavRequest) -> DavResult<Response> {
+        match self.move_entry(request).await {
+            Err(_) if self.is_moved_with_shapefile(&request.path, &request.get_destination()?).await => {
+                Ok(StatusCode::CREATED.into_response())
+            }
+            result => result,
+        }
+    }
+
+    async fn move_entry(&self, request: &DavRequest) -> DavResult<Response> {
         let Transfer { source, mut destination, replaced_members } = self.prepare_transfer(request, true).await?;
         let success_status = destination.get_write_status();
+        if self.move_shapefile(request, &source, &destination.path).await? {
+            return Ok(success_status.into_response());
+        }
         let saved = if let Some(members) = replaced_members {
             let saved = self.move_over(request, &source, &destination, &members).await?;
             destination.info = None;
