@@ -1,7 +1,7 @@
 #!/bin/bash
 # Measures uploads over limited uplinks with one binary, and prints a table. It needs root, and takes under 4 minutes.
 # Usage: benchmarks/uploads.sh [BINARY [PATTERN]]    where PATTERN is a regular expression that selects rows by name
-# All rows run at once, each on its own emulated WAN. docs/design/transfer.md explains the columns and their goals.
+# All rows run at once, each on its own emulated WAN. docs/performance.md explains the columns and their goals.
 # SEED seeds the content and the packet loss. TESTBED is the load generator; the default is this tree's release build.
 set -euo pipefail
 
@@ -24,6 +24,7 @@ rows=(
     "15-put-64M       --files 1 --sizes 64MiB --probe-interval 500ms"
     "15-4x-burst-mix  --laptops 4 --interface burst --files 12 --sizes 10KB,300KB,1MB,5MB --probe-interval 500ms"
     "15,3-2x-sync-2M  --rates 15,3 --laptops 2 --interface sync --files 12 --sizes 2MB --fibre-sites 2"
+    "8-faults-mix     --rates 8 --interface burst --files 24 --sizes 200KB,2MB,200KB,5MB --fault-duration 4s"
     "100-put-mix      --rates 100 --files 100 --sizes 100KB,1MB,4MB,12MB --probe-interval 200ms"
     "office-100-put   --rates 100 --link fibre --fibre-sites 1 --files 3000 --sizes 20KB,50KB,400KB"
 )

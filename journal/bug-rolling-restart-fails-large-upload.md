@@ -1,6 +1,6 @@
 # A rolling restart fails an upload that exceeds the servers' caches
 
-Found by model-run independent testing. **Open.**
+Found by model-run independent testing.
 
 **Symptom.** With `cache_quota = "1MiB"`, an upload of 32 MB during which every server restarted got 503. It passes with the default quota. Nothing is saved, and nothing saved is lost.
 
@@ -13,4 +13,11 @@ took up to 2.5 times as long, and sent up to 4.5 times its size. So it was undon
 
 **Options, not built.** The request could name only chunks that have reached their holders, and exclude the writer's site as a source. A stored protection would expire on a holder that was replaced, since that gets no further objects.
 
-**Test.** `rolling_restart_fails_upload_above_cache_quota.py`, which is expected to fail.
+**Fix.** The chunk store keeps a row for each protected object, and loads those before its first eviction. The writer renews the protection every 25 s at every server that has received anything,
+which covers a replaced holder. It expires after 120 s of uptime without a renewal. A fixed lifetime, like that of an abandoned receipt, was not built: an upload at 0.5 Mbit/s outlasts any.
+
+The first version let the protection of a saved upload expire too. A restart had ended it before, and a test that waits for collection hung. The writer now ends it after the receipts.
+
+**Cost.** One unsynced row for each chunk. A power loss can still take an upload's last chunks, which are not synced either.
+
+**Tests.** `holders_keep_a_running_upload_across_restarts_and_release_an_abandoned_one`, `rolling_restart_fails_upload_above_cache_quota.py`.

@@ -25,3 +25,21 @@ By reading, a save also keeps its reservation while it resolves a path through a
 The failures that remain are probably the known issue of saturated uplinks. Three runs do not show that the rates are equal.
 
 **Also open.** A shard that waits after a cold start has live acceptors, so its saves keep their memory (`saves_block_others_while_shard_waits_after_cold_start.py`).
+
+## The rule that replaced this fix
+
+Liveness is no answer from a shard, so the fix above and both open cases went. A save now holds nothing for which others wait while it waits for a shard.
+
+| Resource | Rule |
+| --- | --- |
+| The first chunk | It is read early only if a share without a queue has room, and otherwise after the path is resolved and the head looked up. |
+| The body's share | It passes to the upload, which frees it with the receipts. A later attempt reads the objects from the store. |
+| A permit of the window of saves | It is given up when no quorum of the shard has answered for 1.5 s. At most 64 saves then try that shard. |
+
+A wait for memory ends one timeout after the last progress of any upload of the peer. That answers the objection to a deadline. The slow uplink, which the reservation limited by accident, has [its own window](upload-admission.md).
+
+Not built: reserving only after the shards have answered, which costs a lone save its overlap with the lookup, and still blocks others if the shard fails afterwards. Nor a window for each shard: 256 of them would limit nothing.
+
+The last of 400 offline saves now fails after 6.5 s, with a timeout of 6 s. The save beside a waiting shard takes 0.1 s.
+
+**Cost.** Bodies of up to 128 KiB have no reservation, so 1,024 of them add 128 MiB to the budget. Each silent shard is discovered by itself, so saves to many of them can delay another by 1.5 s for each 64.

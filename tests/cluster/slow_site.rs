@@ -82,3 +82,9 @@ async fn photos_leave_a_site_that_has_an_acceptor_once() -> Result<()> {
 async fn bursts_of_two_laptops_that_take_several_timeouts_are_saved() -> Result<()> {
     check_upload("--link lte --interface burst --rates 3 --laptops 2 --files 24 --sizes 50KB,300KB").await
 }
+
+#[tokio::test]
+#[ignore = "needs root, for the WAN emulator"]
+async fn upload_survives_an_outage_and_the_crashes_of_both_ends_of_its_site_tunnel() -> Result<()> {
+    check_upload("--interface burst --rates 8 --files 24 --sizes 200KB,2MB,200KB,5MB --fault-duration 4s").await
+}

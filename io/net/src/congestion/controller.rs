@@ -165,8 +165,14 @@ impl DelayController {
     /// Returns the uplink's estimate if that is this path's bottleneck. The pacer then keeps the queue short and orders
     /// the messages, so a backoff for jitter or for a longer route would only leave the link idle.
     fn get_paced_rate(&self) -> Option<f64> {
-        let uplink = self.inputs.get_uplink().filter(|_| self.get_path().bottleneck == Bottleneck::Local)?;
-        uplink.get_measured_rate().map(|rate| rate as f64)
+        let (rate, path) = (self.inputs.get_uplink()?.get_measured_rate()?, self.get_path());
+        let is_bottleneck = match path.bottleneck {
+            Bottleneck::Local => true,
+            // The nominal rate is then that of the remote downlink.
+            Bottleneck::Unknown => 2 * rate <= path.nominal_bytes_per_second,
+            Bottleneck::Remote => false,
+        };
+        is_bottleneck.then_some(rate as f64)
     }
 
     fn get_ramp_share(&self) -> f64 {

@@ -1,5 +1,6 @@
 //! Laptops copy files into the drive over their site's limited uplink. The run counts what that costs the link.
 
+mod faults;
 mod interfaces;
 mod probes;
 mod report;
@@ -11,26 +12,30 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
-use futures::future::{join_all, select};
+use futures::future::{OptionFuture, join, join_all, select};
 use futures::{StreamExt, TryStreamExt, stream};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tokio::time::{Instant, sleep, timeout};
 
+use self::faults::{end_faults, inject_faults};
 pub use self::interfaces::Interface;
 pub use self::probes::ProbeResults;
 use self::probes::Prober;
 pub use self::report::UploadReport;
 use crate::client::{Consistency, sum_metric};
 use crate::fleet::{Fleet, FleetSpec, LaunchOptions, Peer};
-use crate::wan::{Link, LinkClass, Profile, WanConfig};
+use crate::wan::{Link, LinkClass, Profile, Wan, WanConfig};
 
 const SERVERS_PER_SITE: usize = 2;
 /// The index of the laptops' site. The second site is on LTE, and all others are on gigabit fibre.
 const WRITER_SITE: usize = 0;
 const METERED_SITE: usize = 1;
-/// The peers probe their links in their first seconds.
-const SETTLING_TIME: Duration = Duration::from_secs(6);
+/// The peers probe their links in their first seconds, and a new drive's acceptors then exchange megabytes.
+const SETTLING_TIMES: (Duration, Duration) = (Duration::from_secs(4), Duration::from_secs(40));
+/// An idle site sends less than this in each such period.
+const MAX_IDLE_BYTES: u64 = 40_000;
+const IDLE_PERIOD: Duration = Duration::from_secs(2);
 /// Bytes that are still sent this long after the last save count too.
 const DRAIN_TIME: Duration = Duration::from_secs(1);
 const CONCURRENT_READ_COUNT: usize = 16;
@@ -71,6 +76,10 @@ pub struct UploadOptions {
     /// The interval between small saves, and between lease renewals, before and during the upload. Default: none.
     #[arg(long, value_parser = humantime::parse_duration)]
     probe_interval: Option<Duration>,
+    /// During the upload, in turn: cut the site off, kill the server that ends its site tunnel, and kill the site's first
+    /// server. Each fault lasts this long, and so does the pause before it.
+    #[arg(long, value_parser = humantime::parse_duration)]
+    fault_duration: Option<Duration>,
     /// The upload is stopped after this time.
     #[arg(long, default_value = "100s", value_parser = humantime::parse_duration)]
     time_limit: Duration,
@@ -135,7 +144,7 @@ pub async fn measure_uploads(options: &UploadOptions) -> Result<UploadReport> {
     let (servers, laptops) = fleet.peers.split_at(fleet.peers.len() - options.laptops - 1);
     let (writers, reader) = (&laptops[..options.laptops], servers.last().context("the fleet has no server")?);
     let sources = options.write_sources(&fleet, writers)?;
-    sleep(SETTLING_TIME).await;
+    wait_until_idle(wan).await;
     let prober = Prober::start(&laptops[options.laptops], reader, options.probe_interval).await?;
     let quiet_probes = prober.measure_quiet().await;
 
@@ -152,9 +161,13 @@ pub async fn measure_uploads(options: &UploadOptions) -> Result<UploadReport> {
             sleep(options.rate_period).await;
         }
     };
+    let faults = OptionFuture::from(options.fault_duration.map(async |duration| {
+        inject_faults(&fleet, duration).await.unwrap_or_else(|error| eprintln!("cannot inject a fault: {error:#}"));
+    }));
     let mut duration = Duration::ZERO;
     let upload = async { duration = upload.await.into_iter().max().unwrap_or_default() };
-    let busy_probes = prober.measure_during(select(pin!(upload), pin!(rate_changes))).await;
+    let busy_probes = prober.measure_during(select(pin!(upload), pin!(join(rate_changes, faults)))).await;
+    end_faults(&fleet).await?;
     sleep(DRAIN_TIME).await;
     let final_counters = read_counters();
 
@@ -176,6 +189,18 @@ pub async fn measure_uploads(options: &UploadOptions) -> Result<UploadReport> {
     }
     report.copy_time = options.compute_copy_time(report.saved_bytes);
     Ok(report)
+}
+
+async fn wait_until_idle(wan: &Wan) {
+    let deadline = Instant::now() + SETTLING_TIMES.1;
+    sleep(SETTLING_TIMES.0).await;
+    while Instant::now() < deadline {
+        let sent_bytes = wan.get_counters(WRITER_SITE).sent_bytes;
+        sleep(IDLE_PERIOD).await;
+        if wan.get_counters(WRITER_SITE).sent_bytes - sent_bytes < MAX_IDLE_BYTES {
+            return;
+        }
+    }
 }
 
 /// Returns the sizes of the files of `source` that `reader` finds in `directory`. Other bytes are an error.

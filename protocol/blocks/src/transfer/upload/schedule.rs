@@ -39,7 +39,7 @@ impl Schedule {
         let cost = Duration::from_secs_f64((length as f64 / EAGER_BYTES_PER_SECOND).max(1.0 / EAGER_SAVES_PER_SECOND));
         let (mut budget, now) = (block_service.eager_save_budget.lock(), block_service.environment.get_time());
         budget.charge_cost(cost, MAX_EAGER_DEBT, now);
-        let is_eager = budget.get_debt(now).is_zero();
+        let is_eager = budget.get_debt(now).is_zero() && (queue.is_empty || !queue.is_backlogged);
         drop(budget);
         let has_wan = || block_service.get_wan_round_trip_time() >= Some(MIN_WAN_ROUND_TRIP_TIME);
         let is_import = queue.is_backlogged || (!is_eager && has_wan());

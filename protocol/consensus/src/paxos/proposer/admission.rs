@@ -115,7 +115,7 @@ impl SaveWindow {
         self.backlog.lock().success_count += 1;
     }
 
-    /// Records that a save goes on without its permit, which restarts those timeouts too.
+    /// Records that a save goes on, or has succeeded, without its permit, which restarts those timeouts too.
     pub(super) fn record_release(&self) {
         self.backlog.lock().release_count += 1;
     }

@@ -25,7 +25,7 @@ pub(super) struct Backlog {
     pub length: usize,
     /// The admitted saves that have succeeded.
     pub success_count: u64,
-    /// The admitted saves that have gone on without their permits.
+    /// How often an admitted save has gone on, or succeeded, without its permit.
     pub release_count: u64,
     /// The time, `length` and `success_count` at the start of the current period.
     period_start: (MonotonicTime, usize, u64),

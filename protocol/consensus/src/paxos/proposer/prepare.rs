@@ -162,7 +162,11 @@ impl Proposer {
         }
         if let Some(head) = view.head.as_ref().filter(|_| is_assembled && target_slot.is_some()) {
             // A slot needs completion when its proposer has failed, so nobody else announces the record.
-            self.announce_record(head, &ballot_guard.group.acceptors).await?;
+            // Gossip brings a fast commit to the acceptors one hop later, and takes it over a slow uplink only once.
+            let (topology, mut acceptors) = (self.roster.get_topology(), ballot_guard.group.acceptors.clone());
+            let is_slow_site = !topology.is_well_connected(self.environment.peer_id);
+            acceptors.retain(|&acceptor| !(is_fast && is_slow_site) || topology.is_local(acceptor));
+            self.announce_record(head, &acceptors).await?;
         }
         // A head from a lower ballot got its votes before the promises, so they report every request up to it.
         if let Some(head) = view.head.as_ref().filter(|head| is_promised && head.ballot > ballot) {

@@ -111,7 +111,8 @@ impl SaveAdmission<'_> {
                 save.await
             }
         };
-        result.inspect(|_| window.record_success())
+        // Only the saves that stay in the window show whether its queue grows for lack of the servers' capacity.
+        result.inspect(|_| if self.permit.lock().is_some() { window.record_success() } else { window.record_release() })
     }
 
     /// Takes the save out of the window, because the uplink paces it instead.
