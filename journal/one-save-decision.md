@@ -25,6 +25,9 @@ newest version, or more for an older one, never gives a less careful result, and
 The first table failed that property on paper: with a loaded document, "the colleague's added lines are missing" left a copy, and the stronger "they are rewritten" did not.
 A load now clears both.
 
+**Result.** The 216 saves leave 16 copies and no error (`turns_leave_few_conflict_copies.py`). Eight come from generating a file again unread. The other eight are saves by rename between two runs of
+`sync --once`, where [nothing shows the read](sync-evidence.md). The goal of 8 would need that lack of evidence to remove doubt.
+
 ## What was deleted, and what it costs
 
 | Rule | Cost of its removal |
@@ -49,7 +52,7 @@ The manifest's optional fields follow its fixed ones. Format 4 has a bare finger
 
 ## WebDAV in the client simulator
 
-Schedules of 1,000 that lost an unread edit, with the new decision and the old evidence: 222 if each program has its own `User-Agent`, and 7 if all share one. Now none. The causes:
+Schedules of 1,000 that lost an unread edit, with the new decision and the old evidence: 222 if each program has its own `User-Agent`, and 7 if all share one. Now none of 1,500 in either mode has a violation. The causes:
 
 | Cause | Rule now |
 | --- | --- |
@@ -60,6 +63,14 @@ Schedules of 1,000 that lost an unread edit, with the new decision and the old e
 The second costs one history request for the file and two requests for each directory above it, concurrently, when a user first replaces a file that they have not read.
 
 A first attempt used the whole trace to carry bases through a rename too. It then inherited those of a later file at the old name, and refused the deletion of a backup in 13 of 500 schedules.
+
+The simulator also found current saves that were refused:
+
+| Cause | Rule now |
+| --- | --- |
+| An outage prevented the comparison of two versions with equal bytes, and that counted as "older" | The request fails with the outage's error. This applies to the mount too. |
+| A creation with an unknown outcome was pending only in its path's row, which the file's row hid | Both rows count. A repetition keeps the nanoseconds that identify the save. |
+| The rows that one move of a directory left behind replaced newer ones in the move back | They are not copied. |
 
 **Shapefiles.** A client saves one part in each request, and only a later part may show the doubt. A copy of the current parts would then have the client's new `.shx` with the colleague's `.dbf`.
 The peer keeps the parts from before the first request in memory, and copies those once. Deciding at the first part would leave a copy after every current edit, since the other parts cannot be compared yet.

@@ -2,7 +2,7 @@
 # Runs the scripts that show the README's known issues. They are expected to fail.
 set -euo pipefail
 
-apt-get install -y -qq --no-install-recommends conntrack faketime fuse3 gdal-bin hostname iproute2 nftables procps python3-gdal rclone sqlite3
+apt-get install -y -qq --no-install-recommends conntrack curl faketime fuse3 gdal-bin git hostname iproute2 nftables procps python3-gdal rclone sqlite3 vim
 work_directory=$(mktemp -d)
 trap 'rm -rf "$work_directory"' EXIT
 python3 -m venv "$work_directory/tools"

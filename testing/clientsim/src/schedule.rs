@@ -438,7 +438,9 @@ impl<C: Client> Schedule<'_, C> {
             copy.iter().all(|file| !file.is_superseded && self.checker.files.get(&file.path) == Some(&file.content));
         let is_deleted =
             |path: &&DrivePath| path.starts_with(&directory) && copy.iter().all(|file| file.path != **path);
-        let deleted_paths = self.checker.files.keys().filter(is_deleted).cloned().collect();
+        let deleted_paths = Vec::from_iter(self.checker.files.keys().filter(is_deleted).cloned());
+        // The deletion of a document that the copy lacks may be refused as stale.
+        let is_current = is_current && !deleted_paths.iter().any(is_document);
         let (format, base) = (self.get_format(&copy[0].path), Some(&copy[0].content[..]));
         let (edit, content) = self.checker.contents.generate_content(self.user, format, base, &mut self.random);
         let written_paths = copy.iter().map(|file| file.path.clone()).collect();

@@ -2,8 +2,6 @@
 
 use meshdrive_core::interface::{Etag, FileId};
 
-use super::Bases;
-
 /// A version of the saved file, or of a file that it succeeds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct BaseEtag {
@@ -19,7 +17,7 @@ impl From<Etag> for BaseEtag {
     }
 }
 
-/// Parses the form in which [`Bases`] stores it: the etag, after the ID of its file if that is another one.
+/// Parses the form in which [`super::Bases`] stores it: the etag, after the ID of its file if that is another one.
 impl From<&str> for BaseEtag {
     fn from(text: &str) -> Self {
         let (file_id, etag) = text.split_at(text.find('"').unwrap_or(0));
@@ -27,19 +25,7 @@ impl From<&str> for BaseEtag {
     }
 }
 
-impl Bases {
-    /// Describes a reader that has saved the version with `etag`, and has never read the file.
-    pub fn for_unread_save(etag: &str) -> Self {
-        Self { held_etag: Some(etag.to_owned()), ..Self::default() }
-    }
-
-    /// Returns whether the version with `etag` is the reader's last save.
-    pub fn has_saved_last(&self, etag: Etag) -> bool {
-        self.held_etag == Some(etag.to_string())
-    }
-
-    /// Returns whether the version with `etag` is the one that the reader has deleted or renamed away.
-    pub fn has_removed(&self, etag: Etag) -> bool {
-        self.removed_etag == Some(etag.to_string())
-    }
+/// Returns the number of a stored version, unless it is unknown or belongs to another file.
+pub(super) fn find_own_version(text: &str) -> Option<u64> {
+    Some(Etag::from(text).get_version()).filter(|version| *version > 0)
 }

@@ -3,11 +3,13 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use meshdrive_core::interface::{Drive, DriveResult, Etag, VersionInfo};
+use meshdrive_core::interface::{Drive, DriveError, DriveResult, Etag, VersionInfo};
 use meshdrive_core::path::DrivePath;
 
+use super::base_etag::find_own_version;
 use super::versions::VersionSource;
-use super::{Evidence, FileBases, LastSaver, Likelihood, OlderVersion, parse_etag_version};
+use super::{Evidence, FileBases, LastSaver, Likelihood, OlderVersion};
+use crate::is_outage;
 use crate::lock_files::is_lock_file;
 
 /// A version that another program had before the user's last save is considered for this many versions.
@@ -39,7 +41,7 @@ impl FileBases {
                     self.program.iterate_etags().chain(&self.program.removed_etag).next().is_none()
                         && self.user.removed_etag.as_ref().is_some_and(|own_etag| {
                             *own_etag != removed.etag.to_string()
-                                && known_etags().all(|etag| parse_etag_version(etag) <= parse_etag_version(own_etag))
+                                && known_etags().all(|etag| find_own_version(etag) <= find_own_version(own_etag))
                         })
                 };
                 let is_displaced = |removed: &VersionInfo| {
@@ -50,10 +52,14 @@ impl FileBases {
             _ => current.cloned(),
         };
         let Some(displaced) = displaced else { return Ok(Evidence::default()) };
-        let older_etags = self.list_older_etags(source, &displaced).await;
+        let (older_etags, outage) = self.list_older_etags(source, &displaced).await;
         // A program that removes a file and creates it again is stale only through what was read.
         let is_stale = self.is_stale(|etag| !older_etags.contains(etag))
             && (current.is_some() || self.user.has_read || self.program.held_etag.is_some());
+        if let Some(error) = outage.filter(|_| is_stale && current.is_some()) {
+            // One of those versions may have the current content, so the save must be repeated and not refused.
+            return Err(error);
+        }
         let is_replacement = current.is_some() || self.user.removed_etag == Some(displaced.etag.to_string());
         let is_document = is_replacement && !is_temporary(path) && !is_lock_file(path);
         let describe_version = |etag: &String| {
@@ -78,7 +84,7 @@ impl FileBases {
             versions.push(OlderVersion::new(Etag::UNMATCHED, Likelihood::Certain));
         }
         let is_recent = |etag: &&str| {
-            parse_etag_version(etag).is_some_and(|version| version + MAX_SUPERSEDED_DISTANCE >= displaced.version)
+            find_own_version(etag).is_some_and(|version| version + MAX_SUPERSEDED_DISTANCE >= displaced.version)
         };
         let superseded_etag = self.user.superseded_etag.as_deref().filter(is_recent);
         versions.extend(superseded_etag.map(|etag| OlderVersion::new(etag, Likelihood::Unlikely)));
@@ -91,9 +97,9 @@ impl FileBases {
         let first_own_version =
             self.user.own_changes.as_ref().filter(|(_, last_etag)| *last_etag == current.etag.to_string());
         let end_version =
-            first_own_version.and_then(|(first_etag, _)| parse_etag_version(first_etag)).unwrap_or(current.version);
+            first_own_version.and_then(|(first_etag, _)| find_own_version(first_etag)).unwrap_or(current.version);
         let etags: BTreeSet<_> =
-            self.iterate_etags().filter(|etag| parse_etag_version(etag) < Some(end_version)).collect();
+            self.iterate_etags().filter(|etag| find_own_version(etag) < Some(end_version)).collect();
         let versions = etags.into_iter().map(|etag| OlderVersion::new(etag.as_str(), Likelihood::Unlikely));
         let evidence = Evidence::new(current.clone(), versions);
         // A user who has had no other version can only have edited the one that was read under the lease.
@@ -124,7 +130,8 @@ impl FileBases {
 
     /// Returns whether an edit by the user may rest on older content than that of `current`.
     pub async fn has_older_base(&self, drive: &dyn Drive, current: &VersionInfo, timeout: Duration) -> bool {
-        let older_etags = self.list_older_etags(VersionSource { drive, path: &current.path, timeout }, current).await;
+        let (older_etags, _) =
+            self.list_older_etags(VersionSource { drive, path: &current.path, timeout }, current).await;
         self.is_stale(|etag| !older_etags.contains(etag))
             || older_etags.iter().any(|etag| self.user.has_read_version(etag))
             || self.user.get_last_etag().is_some_and(|etag| older_etags.contains(etag))
@@ -134,22 +141,32 @@ impl FileBases {
         self.program.iterate_etags().chain(self.user.iterate_etags())
     }
 
-    /// Returns the known etags that lack a colleague's change, or for which the history cannot be read.
-    async fn list_older_etags(&self, source: VersionSource<'_>, current: &VersionInfo) -> Vec<String> {
+    /// Returns the known etags that lack a colleague's change, or for which the history cannot be read, and the error if an
+    /// outage was the cause.
+    async fn list_older_etags(
+        &self,
+        source: VersionSource<'_>,
+        current: &VersionInfo,
+    ) -> (Vec<String>, Option<DriveError>) {
         let etags: BTreeSet<&String> = self.iterate_etags().filter(|etag| **etag != current.etag.to_string()).collect();
+        let mut outage = None;
+        let mut is_true = |result: DriveResult<bool>| {
+            outage = outage.take().or(result.clone().err().filter(is_outage));
+            result == Ok(true)
+        };
         let mut own_changes = self.user.own_changes.as_ref().filter(|_| !etags.is_empty());
         if let Some((_, last_etag)) = own_changes
-            && source.has_same_content(last_etag, current).await != Ok(true)
+            && !is_true(source.has_same_content(last_etag, current).await)
         {
             own_changes = None;
         }
         let mut older_etags = Vec::new();
         for etag in etags {
-            if is_current_content(source, etag, current, own_changes).await != Ok(true) {
+            if !is_true(is_current_content(source, etag, current, own_changes).await) {
                 older_etags.push(etag.clone());
             }
         }
-        older_etags
+        (older_etags, outage)
     }
 }
 
@@ -173,7 +190,7 @@ async fn is_current_content(
     own_changes: Option<&(String, String)>,
 ) -> DriveResult<bool> {
     if let Some((first_etag, last_etag)) = own_changes {
-        if (parse_etag_version(first_etag)..=parse_etag_version(last_etag)).contains(&parse_etag_version(etag)) {
+        if (find_own_version(first_etag)..=find_own_version(last_etag)).contains(&find_own_version(etag)) {
             return Ok(true);
         }
         if let Some(first) = source.find_version(first_etag.as_str()).await?

@@ -11,6 +11,7 @@ use meshdrive_core::interface::{
 };
 use meshdrive_core::path::{DrivePath, fold_name};
 
+use crate::lock_files::is_lock_file;
 use crate::trees::{TreeEntry, list_tree};
 
 /// The length of the first page of a history. Later ones are as long as the peer allows.
@@ -27,6 +28,13 @@ pub struct Trace {
     pub is_complete: bool,
 }
 
+impl Trace {
+    /// Returns the content ID that the history has for `version`. One that was built from a directory listing has none.
+    pub fn find_content_id(&self, version: &VersionInfo) -> Option<&Option<String>> {
+        self.versions.iter().find(|listed| listed.etag == version.etag).map(|listed| &listed.content_id)
+    }
+}
+
 /// Searches the histories of a drive.
 #[derive(Clone, Copy)]
 pub struct Lineage<'a> {
@@ -36,7 +44,8 @@ pub struct Lineage<'a> {
     pub timeout: Duration,
 }
 
-fn ignore_absence<T>(result: DriveResult<T>) -> DriveResult<Option<T>> {
+/// Returns `None` if `result` says that the path has no such entry.
+pub fn ignore_absence<T>(result: DriveResult<T>) -> DriveResult<Option<T>> {
     match result {
         Err(DriveError::NotFound { .. } | DriveError::PathConflict(_)) => Ok(None),
         result => result.map(Some),
@@ -108,6 +117,7 @@ impl Lineage<'_> {
     }
 
     /// Returns each file below `directory` whose relative path has or had an entry below `displaced`, with that path.
+    /// It omits lock files.
     pub async fn pair_displaced_files(
         self,
         directory: &DrivePath,
@@ -122,6 +132,7 @@ impl Lineage<'_> {
                 let displaced_path = displaced.join(&member.entry.name)?;
                 match member.entry.kind {
                     FileKind::Directory => directories.push([member.path, displaced_path]),
+                    FileKind::File if is_lock_file(&member.path) => {}
                     FileKind::File => files.push((member, displaced_path)),
                 }
             }

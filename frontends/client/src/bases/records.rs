@@ -1,8 +1,9 @@
 //! What one user and one of their programs know of one file.
 
+use meshdrive_core::interface::Etag;
 use serde::{Deserialize, Serialize};
 
-use super::parse_etag_version;
+use super::base_etag::find_own_version;
 
 /// Beyond this, the oldest and the newest etags stay. An edit of one between them still lacks the later changes.
 const MAX_READ_ETAGS: usize = 4;
@@ -25,6 +26,11 @@ pub struct Bases {
 }
 
 impl Bases {
+    /// Describes a reader that has saved the version with `etag`, and has never read the file.
+    pub fn from_save(etag: &str) -> Self {
+        Self { held_etag: Some(etag.to_owned()), ..Self::default() }
+    }
+
     /// Records that the reader may have the version with `etag`. Unlike a read, that can cause no refusal.
     pub fn record_possession(&mut self, etag: &str) {
         self.held_etag = Some(etag.to_owned());
@@ -54,13 +60,13 @@ impl Bases {
     /// Returns the highest version that the reader has read or saved, or 0.
     pub fn get_min_version(&self) -> u64 {
         let last_change_etag = self.own_changes.as_ref().map(|(_, last_etag)| last_etag);
-        self.iterate_etags().chain(last_change_etag).filter_map(|etag| parse_etag_version(etag)).max().unwrap_or(0)
+        self.iterate_etags().chain(last_change_etag).filter_map(|etag| find_own_version(etag)).max().unwrap_or(0)
     }
 
     /// Removes the etags above `newest_version`, which a recovery of the drive has undone. The reader is stale until it
     /// reads the file again.
     pub fn remove_undone_versions(&mut self, newest_version: u64) {
-        let is_undone = |etag: &str| parse_etag_version(etag) > Some(newest_version);
+        let is_undone = |etag: &str| find_own_version(etag) > Some(newest_version);
         self.read_etags.retain(|etag| !is_undone(etag));
         self.has_read |= self.held_etag.take_if(|etag| is_undone(etag)).is_some();
         self.own_changes.take_if(|(_, last_etag)| is_undone(last_etag));
@@ -76,9 +82,19 @@ impl Bases {
         self.read_etags.first()
     }
 
+    /// Returns whether the version with `etag` is the reader's last save.
+    pub fn has_saved_last(&self, etag: Etag) -> bool {
+        self.held_etag == Some(etag.to_string())
+    }
+
+    /// Returns whether the version with `etag` is the one that the reader has deleted or renamed away.
+    pub fn has_removed(&self, etag: Etag) -> bool {
+        self.removed_etag == Some(etag.to_string())
+    }
+
     /// Returns whether the reader has saved the file, or has a base from a file that it succeeds.
     pub fn has_save_or_inherited_base(&self) -> bool {
-        self.held_etag.is_some() || self.read_etags.iter().any(|etag| parse_etag_version(etag).is_none())
+        self.held_etag.is_some() || self.read_etags.iter().any(|etag| find_own_version(etag).is_none())
     }
 
     pub(super) fn iterate_etags(&self) -> impl Iterator<Item = &String> {
@@ -108,9 +124,9 @@ impl FileBases {
     pub fn record_save(&mut self, replaced_etag: Option<&str>, saved_etag: &str) {
         let replaced_etag = replaced_etag.map(str::to_owned).or(self.user.removed_etag.take());
         self.record_own_change(replaced_etag.as_deref().unwrap_or(saved_etag), saved_etag);
-        let first_own_version = self.user.own_changes.as_ref().and_then(|(first, _)| parse_etag_version(first));
+        let first_own_version = self.user.own_changes.as_ref().and_then(|(first, _)| find_own_version(first));
         let is_superseded =
-            |etag: &&String| parse_etag_version(etag) < first_own_version && !self.is_known_to_program(etag);
+            |etag: &&String| find_own_version(etag) < first_own_version && !self.is_known_to_program(etag);
         // The user's previous save counts too: the program that made it may still have that content.
         if let Some(etag) = self.user.held_etag.iter().chain(&self.user.read_etags).rfind(is_superseded) {
             self.user.superseded_etag = Some(etag.clone());
@@ -143,9 +159,9 @@ impl FileBases {
     /// Returns these bases of the file with `file_id` for use with another file. Each etag then begins with that ID.
     pub fn qualify_etags(&self, file_id: &str) -> Self {
         let qualify_etag = |etag: &String| {
-            let Some(version) = parse_etag_version(etag) else { return etag.clone() };
+            let Some(version) = find_own_version(etag) else { return etag.clone() };
             let is_changed = |(first_etag, last_etag): &&(String, String)| {
-                (parse_etag_version(first_etag)..=parse_etag_version(last_etag)).contains(&Some(version))
+                (find_own_version(first_etag)..=find_own_version(last_etag)).contains(&Some(version))
             };
             let own_changes = self.user.own_changes.as_ref().filter(is_changed);
             format!("{file_id}{}", own_changes.map_or(etag, |(_, last_etag)| last_etag))
@@ -211,11 +227,11 @@ impl FileBases {
 
     /// Returns whether only the user's own changes have led from their last save to the version with `etag`.
     pub fn has_had_own_changes(&self, etag: &str) -> bool {
-        let held_version = self.user.held_etag.as_deref().and_then(parse_etag_version);
+        let held_version = self.user.held_etag.as_deref().and_then(find_own_version);
         self.user
             .own_changes
             .as_ref()
-            .is_some_and(|(first, last)| last == etag && parse_etag_version(first) <= held_version)
+            .is_some_and(|(first, last)| last == etag && find_own_version(first) <= held_version)
     }
 
     /// Returns whether the user has read the version with `etag` since their last save, or has saved it.
@@ -291,7 +307,7 @@ mod tests {
     #[test]
     fn undone_version_sets_no_minimum_and_leaves_the_reader_stale() {
         let mut bases = FileBases::default();
-        bases.record_save(Some("\"3-a\""), "\"4-a\"");
+        bases.record_save(Some("\"3-aaaaaaaaaaaaaaaa\""), "\"4-aaaaaaaaaaaaaaaa\"");
         bases.user.remove_undone_versions(2);
         assert_eq!(bases.user.get_min_version(), 0);
         assert!(FileBases { program: Bases::default(), ..bases }.is_stale(|etag| etag == "\"2-b\""));

@@ -11,15 +11,10 @@ use meshdrive_core::interface::{
 use meshdrive_core::path::DrivePath;
 
 use super::BaseEtag;
-use crate::retry_write;
+use crate::{is_outage, retry_write};
 
 /// Two versions are compared in ranges of this length, so that most differences are found in the first one.
 const COMPARED_RANGE_BYTES: u64 = 1 << 20;
-
-/// Returns the version number with which `etag` begins.
-pub fn parse_etag_version(etag: &str) -> Option<u64> {
-    etag.strip_prefix('"')?.split_once('-')?.0.parse().ok()
-}
 
 /// Replaces `base_etag` by the etag in `error`, and returns true, if that refusal names a version with the same content.
 ///
@@ -124,6 +119,7 @@ impl VersionSource<'_> {
             let read = |version| self.read_bytes(version, offset, COMPARED_RANGE_BYTES);
             match futures::try_join!(read(&other), read(&current)) {
                 Ok((other_bytes, current_bytes)) if other_bytes == current_bytes => {}
+                Err(error) if is_outage(&error) => return Err(error),
                 _ => return Ok(false),
             }
         }

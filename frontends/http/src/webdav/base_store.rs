@@ -185,7 +185,10 @@ impl BaseStore {
             .as_ref()
             .is_some_and(|row| row.bases != Bases::default() && row.file_id.is_some() && row.file_id != file_id);
         let load_file_row = |file_id| self.table.get_row(&DrivePath::ROOT, &build_file_suffix(file_id, reader_id));
-        let mut row = file_id.filter(|_| !is_other_file).and_then(load_file_row).or(path_row).unwrap_or_default();
+        // A creation knows no file ID, so it is pending only in the row of its path.
+        let pending_save = path_row.as_ref().and_then(|row| row.pending_save.clone());
+        let mut row: Row = file_id.filter(|_| !is_other_file).and_then(load_file_row).or(path_row).unwrap_or_default();
+        row.pending_save = pending_save.or(row.pending_save);
         if is_other_file
             && file_id.is_some()
             && let Some(old_file_id) = &row.file_id
@@ -272,11 +275,13 @@ impl BaseStore {
     /// Records that `client` has moved the directory `source`. It may create its files again, but replace no others.
     pub(crate) fn move_directory(&self, client: &Client, source: &DrivePath, destination: &DrivePath) {
         let _guard = self.update_lock.lock();
+        // A row that an earlier move has left behind describes no member of this directory.
+        let mark_missing = |row: &mut Row| !std::mem::replace(&mut row.is_reported_missing, true);
         for suffix in [client.user_id, client.program_id, client.host_id] {
-            self.table.copy_subtree(source, destination, &suffix, |row: &mut Row| row.is_reported_missing = true);
+            self.table.copy_subtree(source, destination, &suffix, mark_missing);
         }
         client.version_2_ids.iter().for_each(|id| self.table.move_subtree(source, Some(destination), id));
-        let mark_missing = |row: &mut OpenedVersionV1| row.is_reported_missing = true;
+        let mark_missing = |row: &mut OpenedVersionV1| !std::mem::replace(&mut row.is_reported_missing, true);
         self.table.copy_subtree(source, destination, &client.version_1_id, mark_missing);
     }
 }

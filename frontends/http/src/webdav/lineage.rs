@@ -90,7 +90,7 @@ impl WebDav {
         if bases.user.get_last_etag().is_none()
             && let Some(etag) = self.find_distant_base(request, replaced).await?
         {
-            bases.inherit_bases(FileBases { user: Bases::for_unread_save(&etag), program: Bases::default() }, "none");
+            bases.inherit_bases(FileBases { user: Bases::from_save(&etag), program: Bases::default() }, "none");
         }
         Ok(())
     }
@@ -135,12 +135,18 @@ impl WebDav {
         Ok(etag.or((has_had_member || !is_complete).then(|| Etag::UNMATCHED.to_string())))
     }
 
-    /// Describes the creation of a file at `path`, in a directory that has taken the place of another one.
+    /// Describes the creation of the first file at `path` in a directory that has taken the place of another one, if it is that.
     pub(crate) async fn gather_succession_evidence(
         &self,
         request: &DavRequest,
         path: &DrivePath,
     ) -> DriveResult<Evidence> {
+        if !matches!(
+            self.drive.get_info(path, ReadOptions::default()).await,
+            Err(DriveError::NotFound { version: None, .. })
+        ) {
+            return Ok(Evidence::default());
+        }
         for ancestor in list_ancestors(path) {
             if let Some(displaced) = self.get_lineage().find_displaced_directory(&ancestor).await?
                 && let Some(displaced_path) = rebase_path(path, &ancestor, &displaced)

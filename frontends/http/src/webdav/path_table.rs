@@ -79,13 +79,13 @@ impl PathTable {
         });
     }
 
-    /// Copies the rows with `suffix` at and below `source` to `destination`, and applies `update` to the originals.
+    /// Applies `update` to the rows with `suffix` at and below `source`. If it returns true, `destination` gets the old value.
     pub(crate) fn copy_subtree<T: Serialize + DeserializeOwned>(
         &self,
         source: &DrivePath,
         destination: &DrivePath,
         suffix: &[u8],
-        update: impl Fn(&mut T),
+        update: impl Fn(&mut T) -> bool,
     ) {
         let (prefix, new_prefix) = (self.build_key(source, &[]), self.build_key(destination, &[]));
         if prefix == new_prefix {
@@ -94,8 +94,9 @@ impl PathTable {
         self.rewrite_rows(&prefix, |batch, key, value| {
             if key.ends_with(suffix) {
                 let mut row = self.decode_row(&value);
-                update(&mut row);
-                batch.changes.push((self.table, [&new_prefix, &key[prefix.len()..]].concat(), Some(value)));
+                if update(&mut row) {
+                    batch.changes.push((self.table, [&new_prefix, &key[prefix.len()..]].concat(), Some(value)));
+                }
                 batch.changes.push((self.table, key, Some(self.key.seal_bytes(VALUE_DOMAIN, encode(&row)).into())));
             }
         });

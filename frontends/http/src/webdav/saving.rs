@@ -13,10 +13,11 @@ use crate::webdav::base_store::{ClientBases, LastSave, PendingSave};
 use crate::webdav::conditions::Resource;
 use crate::webdav::request::DavRequest;
 
+const SECOND_NS: i64 = 1_000_000_000;
 /// For this long after bases were lost, a client may still be editing a version that it read before.
-const LOST_BASE_PERIOD_NS: i64 = 30 * 86_400 * 1_000_000_000;
+const LOST_BASE_PERIOD_NS: i64 = 30 * 86_400 * SECOND_NS;
 /// The longest time for which a proxy or a network is assumed to delay a request.
-const MAX_REQUEST_DELAY_NS: i64 = 600 * 1_000_000_000;
+const MAX_REQUEST_DELAY_NS: i64 = 600 * SECOND_NS;
 
 impl WebDav {
     /// Saves `body` as the file `target`, whose locks the caller has checked.
@@ -31,14 +32,16 @@ impl WebDav {
         let save = async {
             let plan = self.plan_save(request, target, None, &mut body).await?;
             has_conflict_copy = plan.base == BaseKind::Doubtful;
-            // A client's time has whole seconds. The nanoseconds identify the save.
-            let now = Timestamp::now();
-            let modified_ns = match options.attributes.modified_ns {
-                Some(time_ns) => time_ns.saturating_add(now.subsec_nanosecond().into()),
-                None => now.as_nanosecond() as i64,
-            };
+            // A client's time has whole seconds. The nanoseconds identify the save, and an earlier attempt that may still commit.
+            let (now_ns, base_version) =
+                (Timestamp::now().as_nanosecond() as i64, target.info.as_ref().map(|info| info.version));
+            let attempt =
+                self.load_bases(request, target).pending_save.filter(|pending| pending.base_version == base_version);
+            let fraction_ns = attempt.map_or(now_ns, |pending| pending.modified_ns).rem_euclid(SECOND_NS);
+            let modified_ns =
+                options.attributes.modified_ns.unwrap_or(now_ns - now_ns % SECOND_NS).saturating_add(fraction_ns);
             options.attributes.modified_ns = Some(modified_ns);
-            let pending_save = PendingSave { base_version: target.info.as_ref().map(|info| info.version), modified_ns };
+            let pending_save = PendingSave { base_version, modified_ns };
             self.bases.update_bases(&request.client, &target.path, target.get_file_id(), |known| {
                 known.pending_save = Some(pending_save.clone());
             });
@@ -61,7 +64,7 @@ impl WebDav {
         if let Some(current) = &resource.info {
             self.bases.update_bases(&request.client, &resource.path, Some(current.file_id), |known| {
                 let is_own_save = known.pending_save.as_ref().is_some_and(|pending| {
-                    pending.modified_ns == current.modified_ns
+                    pending.modified_ns.rem_euclid(SECOND_NS) == current.modified_ns.rem_euclid(SECOND_NS)
                         && pending.base_version.is_none_or(|version| version + 1 == current.version)
                 });
                 if is_own_save {
@@ -102,6 +105,13 @@ impl WebDav {
         if current.is_none() && !known.is_reported_missing && known.bases.program.get_last_etag().is_some() {
             return Err(DriveError::StaleVersion(None));
         }
+        if current.is_none()
+            && known.bases.user.get_last_etag().is_some()
+            && let evidence @ Evidence { replaced: Some(_), .. } =
+                self.gather_succession_evidence(request, path).await?
+        {
+            return Ok(evidence);
+        }
         let replaced = match current {
             // The user has neither had nor removed a file at this path.
             None if known.bases.user == Bases::default() => None,
@@ -109,9 +119,6 @@ impl WebDav {
             Some(current) => Some(current.clone()),
         };
         match (&replaced, source) {
-            (None, _) if known.bases.user.get_last_etag().is_some() => {
-                return self.gather_succession_evidence(request, path).await;
-            }
             (Some(replaced), Some(source))
                 if known.bases.user.get_last_etag().is_none() && self.is_earlier_backup(replaced, source).await? => {}
             (Some(replaced), _) => self.add_distant_base(request, replaced, &mut known.bases).await?,

@@ -1,13 +1,13 @@
-//! Finds the files and directories that an entry succeeds. A rename and the replacement of a directory both give content
-//! another file ID.
+//! Searches and caches what an entry succeeds, by [`meshdrive_client::Lineage`]. A search ends when the peer goes offline.
 
-use std::collections::{HashSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use hashlink::LruCache;
+pub use meshdrive_client::Trace;
+use meshdrive_client::ignore_absence;
 use meshdrive_core::interface::{
-    Drive, DriveError, DriveResult, Etag, FileKind, HistoryPage, MoveTracing, PageRequest, ReadOptions, VersionInfo,
+    Drive, DriveError, DriveResult, Etag, HistoryPage, MoveTracing, ReadOptions, VersionInfo,
 };
 use meshdrive_core::path::DrivePath;
 use parking_lot::Mutex;
@@ -16,32 +16,15 @@ use tokio::time::Instant;
 use super::MAX_RECENT_FILES;
 use crate::peer_view::PeerView;
 
-/// The length of the first page of a history. Later ones are as long as the peer allows.
-const FIRST_PAGE_LENGTH: usize = 64;
 /// The most pages that one search reads.
 const MAX_PAGE_COUNT: usize = 8;
 const MAX_CACHED_ANCESTRIES: usize = 4;
-
-/// The versions at the path of an entry and at its earlier ones. Those of one request are newest first.
-#[derive(Default)]
-pub struct Trace {
-    pub versions: Vec<VersionInfo>,
-    /// False if the search has stopped at its bound.
-    pub is_complete: bool,
-}
 
 /// Returns whether `version`, which a history lists after `child`, is the one that `child` was made from.
 fn is_parent(version: &VersionInfo, child: &VersionInfo) -> bool {
     match child.moved_from {
         Some(_) => version.deleted && version.file_id != child.file_id,
         None => !version.deleted && version.file_id == child.file_id,
-    }
-}
-
-impl Trace {
-    /// A version that was built from a directory listing has no content ID.
-    pub fn find_content_id(&self, version: &VersionInfo) -> Option<&Option<String>> {
-        self.versions.iter().find(|listed| listed.etag == version.etag).map(|listed| &listed.content_id)
     }
 }
 
@@ -58,13 +41,6 @@ pub struct Lineage {
     directory_paths: Mutex<LruCache<String, (DrivePath, Instant)>>,
 }
 
-fn ignore_absence<T>(result: DriveResult<T>) -> DriveResult<Option<T>> {
-    match result {
-        Err(DriveError::NotFound { .. } | DriveError::PathConflict(_)) => Ok(None),
-        result => result.map(Some),
-    }
-}
-
 impl Lineage {
     pub fn new(drive: Arc<dyn Drive>, peer_view: Arc<PeerView>, timeout: Duration) -> Self {
         let replaced_directories = Mutex::new(LruCache::new(MAX_RECENT_FILES));
@@ -78,6 +54,10 @@ impl Lineage {
         }
     }
 
+    fn get_histories(&self) -> meshdrive_client::Lineage<'_> {
+        meshdrive_client::Lineage { drive: &*self.drive, timeout: self.timeout }
+    }
+
     fn create_options(&self) -> ReadOptions {
         ReadOptions { timeout: self.timeout, ..ReadOptions::default() }
     }
@@ -88,10 +68,7 @@ impl Lineage {
         moves: MoveTracing,
         cursor: Option<String>,
     ) -> DriveResult<HistoryPage> {
-        let page = PageRequest { limit: cursor.is_none().then_some(FIRST_PAGE_LENGTH), cursor };
-        let options =
-            ReadOptions { moves, newest_first: true, file_key: Some(entry.file_id.0), ..self.create_options() };
-        self.peer_view.run_online(self.drive.list_history(&entry.path, page, options)).await
+        self.peer_view.run_online(self.get_histories().read_page(entry, moves, cursor)).await
     }
 
     /// Returns the last versions up to `entry`, through its renames.
@@ -138,23 +115,7 @@ impl Lineage {
 
     /// Returns every version at the path of `entry`, and at each path from which one of them was renamed.
     pub async fn trace_entry(&self, entry: &VersionInfo) -> DriveResult<Trace> {
-        let (mut requests, mut file_ids) = (VecDeque::from([(entry.clone(), None)]), HashSet::from([entry.file_id]));
-        let mut versions = Vec::new();
-        for _ in 0..MAX_PAGE_COUNT {
-            let Some((entry, cursor)) = requests.pop_front() else { break };
-            let Some(page) = ignore_absence(self.read_page(&entry, MoveTracing::Follow, cursor).await)? else {
-                continue;
-            };
-            requests.extend(page.next_cursor.map(|cursor| (entry, Some(cursor))));
-            // A page follows a renamed file only back to its arrival at the other path.
-            let oldest_versions =
-                page.versions.chunk_by(|left, right| left.file_id == right.file_id).filter_map(<[_]>::last);
-            for version in oldest_versions.filter(|version| version.version > 1 && file_ids.insert(version.file_id)) {
-                requests.push_back((version.clone(), None));
-            }
-            versions.extend(page.versions);
-        }
-        Ok(Trace { versions, is_complete: requests.is_empty() })
+        self.peer_view.run_online(self.get_histories().trace_entry(entry)).await
     }
 
     /// Returns the IDs of the directories whose place the one at `path` has taken, or `None` if they are too many.
@@ -173,19 +134,12 @@ impl Lineage {
 
     /// Returns the newest version of `path`, which may be a deletion.
     pub async fn find_last_entry(&self, path: &DrivePath) -> DriveResult<Option<VersionInfo>> {
-        ignore_absence(self.drive.get_info(path, ReadOptions { deleted: true, ..self.create_options() }).await)
+        self.get_histories().find_last_entry(path).await
     }
 
     /// Returns the file that is at `path`, or that was removed from it last.
     pub async fn find_last_file(&self, path: &DrivePath) -> DriveResult<Option<VersionInfo>> {
-        let Some(entry) = self.find_last_entry(path).await?.filter(|entry| entry.kind == FileKind::File) else {
-            return Ok(None);
-        };
-        if !entry.deleted {
-            return Ok(Some(entry));
-        }
-        let (version, file_key) = (Some(entry.version - 1), Some(entry.file_id.0));
-        ignore_absence(self.drive.get_info(path, ReadOptions { version, file_key, ..self.create_options() }).await)
+        self.get_histories().find_last_file(path).await
     }
 
     /// Returns whether `deletion`, the newest version of its path, is a rename.

@@ -1,15 +1,12 @@
 //! Judges the files of a directory that takes the place of one that the user has removed or renamed away, as in
 //! `rm -r job; mv new job`.
 
-use std::collections::HashSet;
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use meshdrive_client::lock_files::is_lock_file;
-use meshdrive_client::{ConflictCopy, Evidence};
-use meshdrive_core::interface::{
-    Consistency, DirectoryEntry, DriveError, DriveResult, FileKind, PageRequest, ReadOptions, VersionInfo,
-};
+use meshdrive_client::trees::TreeEntry;
+use meshdrive_client::{ConflictCopy, Evidence, Lineage};
+use meshdrive_core::interface::{DriveError, DriveResult, VersionInfo};
 use meshdrive_core::path::DrivePath;
 use tokio::sync::Semaphore;
 
@@ -33,24 +30,14 @@ impl Volume {
         to: &DrivePath,
     ) -> DriveResult<()> {
         let displaced = self.peer_view.run_online(self.history.find_displaced_directory(to)).await?;
-        let Some(displaced) = displaced.filter(|_| from.fold() != to.fold()) else { return Ok(()) };
-        let mut directories = Vec::from_iter((displaced.fold() != from.fold()).then(|| [from.clone(), displaced]));
-        let mut files = Vec::new();
-        while let Some([directory, displaced]) = directories.pop() {
-            let old_entries = self.list_all_entries(&displaced, true).await?;
-            let old_names: HashSet<_> =
-                old_entries.iter().filter_map(|entry| Some(displaced.join(&entry.name).ok()?.fold())).collect();
-            for entry in self.list_all_entries(&directory, false).await? {
-                let (path, displaced_path) = (directory.join(&entry.name)?, displaced.join(&entry.name)?);
-                match entry.kind {
-                    _ if !old_names.contains(&displaced_path.fold())
-                        || is_repository_path(&path)
-                        || is_lock_file(&path) => {}
-                    FileKind::Directory => directories.push([path, displaced_path]),
-                    FileKind::File => files.extend(convert_entry(&directory, entry).map(|file| (file, displaced_path))),
-                }
-            }
-        }
+        let is_other = |path: &DrivePath| path.fold() != from.fold();
+        let Some(displaced) = displaced.filter(|displaced| is_other(to) && is_other(displaced)) else { return Ok(()) };
+        let pairs =
+            Lineage { drive: &*self.drive, timeout: self.timeout }.pair_displaced_files(from, &displaced).await?;
+        let files = Vec::from_iter(pairs.into_iter().filter_map(|(TreeEntry { path, entry }, displaced_path)| {
+            let (directory, _) = path.split_last().filter(|_| !is_repository_path(&path))?;
+            Some((convert_entry(&directory, entry)?, displaced_path))
+        }));
         let byte_budget = &Semaphore::new(MAX_CONCURRENT_BYTES as usize);
         let copies = stream::iter(files).map(|(file, displaced_path): (VersionInfo, _)| async move {
             let path = file
@@ -62,30 +49,6 @@ impl Volume {
             self.copy_displaced_file(evidence, file, byte_budget).await
         });
         copies.buffer_unordered(MAX_CONCURRENT_FILES).try_collect().await
-    }
-
-    /// `has_deleted` adds the entries that were deleted.
-    async fn list_all_entries(&self, path: &DrivePath, has_deleted: bool) -> DriveResult<Vec<DirectoryEntry>> {
-        let options = ReadOptions {
-            consistency: Consistency::Latest,
-            deleted: has_deleted,
-            timeout: self.timeout,
-            ..ReadOptions::default()
-        };
-        let (mut entries, mut cursor) = (Vec::new(), None);
-        loop {
-            let page = match self.drive.list_directory(path, PageRequest { cursor, limit: None }, options).await {
-                Err(DriveError::NotFound { .. } | DriveError::PathConflict(_)) if entries.is_empty() => {
-                    return Ok(entries);
-                }
-                result => result?,
-            };
-            entries.extend(page.entries);
-            cursor = page.next_cursor;
-            if cursor.is_none() {
-                return Ok(entries);
-            }
-        }
     }
 
     /// Completes the `evidence` of `file` by its content, and saves any conflict copy beside it.

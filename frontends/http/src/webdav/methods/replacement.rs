@@ -96,7 +96,7 @@ impl WebDav {
 
     fn copy_tree_properties(&self, request: &DavRequest, source: &DrivePath, destination: &DrivePath) -> DavResult<()> {
         match request.is_recursive()? {
-            true => self.dead_properties.copy_subtree(source, destination, &[], |_: &mut Properties| {}),
+            true => self.dead_properties.copy_subtree(source, destination, &[], |_: &mut Properties| true),
             false => self.copy_dead_properties(source, destination),
         }
         Ok(())

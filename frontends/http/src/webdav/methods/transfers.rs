@@ -3,7 +3,7 @@
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use futures::{StreamExt, TryStreamExt, stream};
-use meshdrive_client::{Bases, FileBases, Likelihood, OlderVersion};
+use meshdrive_client::{Bases, FileBases};
 use meshdrive_core::interface::{
     Attributes, Body, DEFAULT_TIMEOUT, DriveError, DriveResult, MoveRequest, ReadOptions, VersionInfo, WriteOptions,
 };
@@ -116,15 +116,19 @@ impl WebDav {
         let (moved, source_bases) = (source.get_existing()?, self.load_bases(request, source).bases);
         let is_new_file = is_new_file(source, destination);
         // A move is no read, so the user has the new version only if they had the moved one.
-        let is_current = !is_new_file || self.has_only_newest_content(&source_bases, moved).await;
+        let is_current = !is_new_file
+            || source_bases.user.get_last_etag().is_some()
+                && !source_bases.has_older_base(&*self.drive, moved, DEFAULT_TIMEOUT).await;
         self.move_local_state(request, source, Some(&destination.path)).await;
         if !source.is_directory() {
             self.update_durably(request, saved, |known| {
                 known.is_reported_missing = false;
+                if is_new_file {
+                    record_last_save(known, destination.info.as_ref(), saved);
+                }
                 if !is_current && source_bases.user.get_last_etag().is_none() {
                     // Whatever the user has had of the destination stays a cause for a copy, but none for a refusal.
-                    let user =
-                        known.bases.user.get_last_etag().map(|etag| Bases::for_unread_save(etag)).unwrap_or_default();
+                    let user = known.bases.user.get_last_etag().map(|etag| Bases::from_save(etag)).unwrap_or_default();
                     known.bases = FileBases { user, program: Bases::default() };
                 } else if !is_current {
                     known.bases.record_stale_move(
@@ -132,7 +136,6 @@ impl WebDav {
                         &saved.etag.to_string(),
                     );
                 } else if is_new_file {
-                    record_last_save(known, destination.info.as_ref(), saved);
                     known.bases.record_move(&source_bases, Some(&saved.etag.to_string()), &saved.etag.to_string());
                 } else {
                     known.bases = source_bases.clone();
@@ -142,13 +145,6 @@ impl WebDav {
             .await;
         }
         Ok(())
-    }
-
-    async fn has_only_newest_content(&self, bases: &FileBases, current: &VersionInfo) -> bool {
-        let evidence = bases.gather_evidence(&*self.drive, &current.path, Some(current), DEFAULT_TIMEOUT).await;
-        let is_unlikely = |version: &OlderVersion| version.likelihood < Likelihood::Possible;
-        bases.user.get_last_etag().is_some()
-            && evidence.is_ok_and(|evidence| evidence.older_versions.iter().all(is_unlikely))
     }
 
     async fn move_file(
