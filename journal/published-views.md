@@ -17,7 +17,8 @@ It now checks three invariants, with two new profiles:
 | No page has a version that was saved after the first entries were returned | 138 | 0 |
 | An open stream has each version that was saved below its prefix | 28 | 0 |
 
-One further schedule listed the entry of an undecided intent, as unavailable.
+One further schedule listed the entry of an undecided intent, as unavailable. With the rules, seeds below 700 detect each of nine mutations. Four others
+have a scenario. One of them, a server that withholds a version from a laptop, had gone undetected in 3,855 schedules.
 
 ## The rules
 
@@ -60,6 +61,9 @@ sync of all shards. Parts from before this release name no directories, and are 
 | **Keep what the first later change of each log replaces** | Chosen. Taking a snapshot costs nothing, and listings of an unchanged directory share one. |
 
 The price is that a laptop stores all heads of a directory before its first entries. The whole listing takes as long as before.
+
+One changed file gives every page a new cursor, and so a new `ETag`, which broke the web page's revalidation of unchanged pages. An `ETag` without the cursor would
+let a program continue an old snapshot after a 304. So a second validator covers only the entries, and the 304 carries the new cursor.
 
 An unknown cursor is `path_conflict`, which programs already had to handle for a replaced directory.
 

@@ -28,11 +28,11 @@ export class Listing {
    */
   leases = new Map();
   /**
-   * By cursor. A refresh transfers only the pages that have changed.
+   * By index. A refresh transfers only the pages that have changed.
    *
-   * @type {Map<string, {page: DirectoryPage, etag: string}>}
+   * @type {{page: DirectoryPage, etag: string}[]}
    */
-  #pages = new Map();
+  #pages = [];
 
   /** @param {Route} route */
   constructor(route) {
@@ -76,21 +76,22 @@ export class Listing {
       [this.entries, this.isTruncated] = [entries, truncated];
       return false;
     }
-    const pages = new Map();
+    /** @type {{page: DirectoryPage, etag: string}[]} */
+    const pages = [];
     const entries = [];
     let [cursor, isOffline] = ["", false];
     do {
       let isAnswered = false;
       const reply = await readWithOfflineFallback(
         async (query) => {
-          const reply = await this.#loadPage(cursor, query, signal);
+          const reply = await this.#loadPage(pages.length, cursor, query, signal);
           isAnswered ||= query.consistency !== "offline";
           return reply;
         },
         ({ page }) => page.entries.every((entry) => entry.available),
       );
       isOffline ||= !isAnswered;
-      pages.set(cursor, reply);
+      pages.push(reply);
       entries.push(...reply.page.entries.map((entry) => ({ ...entry, path: joinPath(path, entry.name) })));
       onProgress(entries.length);
       cursor = reply.page.next_cursor ?? "";
@@ -100,19 +101,20 @@ export class Listing {
   }
 
   /**
+   * @param {number} index
    * @param {string} cursor
    * @param {Query} query
    * @param {AbortSignal} signal
    * @returns {Promise<{page: DirectoryPage, etag: string}>}
    */
-  async #loadPage(cursor, query, signal) {
+  async #loadPage(index, cursor, query, signal) {
     const { path, at, deleted } = this.route;
-    const cached = this.#pages.get(cursor);
+    const cached = this.#pages.at(index);
     const url = buildUrl("/v1/dirs", path, { ...query, cursor, at, deleted });
     const request = await sendRequest("GET", url, { signal, headers: cached && { "If-None-Match": cached.etag } });
     return cached && request.status === 304
-      ? cached
-      : { page: request.response, etag: request.getResponseHeader("ETag") ?? "" };
+      ? { ...cached, page: { ...cached.page, next_cursor: request.getResponseHeader("Meshdrive-Next-Cursor") } }
+      : { page: request.response, etag: request.getResponseHeader("Meshdrive-Entries-ETag") ?? "" };
   }
 
   /**

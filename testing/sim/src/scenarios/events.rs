@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use meshdrive_core::interface::{DriveStream, Etag};
 
 use super::*;
+use crate::{Rule, Violation};
 
 const SUBSCRIBING_SERVER: PeerId = PeerId(3);
 const HOUR_NS: i64 = 3_600_000_000_000;
@@ -141,6 +142,22 @@ fn stream_does_not_omit_a_version_whose_directory_a_mover_with_a_wrong_clock_too
     simulation.heal_network();
     subscriber.receive_events(&simulation, DEFAULT_TIMEOUT * 4);
     assert!(!subscriber.has_ended && subscriber.has_all(&versions), "the stream has omitted a version");
+}
+
+#[test]
+fn laptop_gets_a_version_whose_directory_left_its_prefix_during_the_upload() -> DriveResult<()> {
+    let simulation = Simulation::new(1);
+    let cluster = start_cluster(&simulation);
+    simulation.block_on(append_files(&cluster, "inbox/job"))?;
+    let mut subscriber = Subscriber::start(&simulation, &cluster, LAPTOP, "inbox/");
+    let append = simulation.block_on(begin_append(&cluster, SERVER, "inbox/job/a", WriteOptions::default()));
+    simulation.block_on(move_directory(&cluster, PeerId(1), "inbox/job", "done"))?;
+    subscriber.receive_events(&simulation, DEFAULT_TIMEOUT / 5);
+    let version = simulation.block_on(append)?;
+    subscriber.receive_events(&simulation, DEFAULT_TIMEOUT);
+    let violation = Violation::new(Rule::EventsAreComplete, format!("the stream omits {version:?}"));
+    assert!(!subscriber.has_ended && subscriber.has_all(&[version]), "{violation:?}");
+    Ok(())
 }
 
 fn check_version_that_overtakes_a_move(mover: PeerId, skewed_peer: PeerId, clock_offset_ns: i64) -> DriveResult<()> {

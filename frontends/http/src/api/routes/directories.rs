@@ -1,7 +1,8 @@
 //! Listing, creating and removing directories.
 
+use axum::Json;
 use axum::extract::State;
-use axum::http::{HeaderMap, StatusCode, header};
+use axum::http::{HeaderMap, HeaderName, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use meshdrive_client::wire::{PageQuery, ReadQuery, WriteHeaders};
 use meshdrive_core::interface::{DirectoryPage, PageRequest, WriteOptions};
@@ -11,6 +12,11 @@ use super::writes::Saved;
 use crate::api::Backend;
 use crate::api::error::ApiResult;
 use crate::api::extract::{EntryPath, ListingOptions, Parsed};
+
+/// A change of one page gives every page another cursor, and so another `ETag`. A client that sends this header's value
+/// in `If-None-Match` gets 304 for equal entries, and continues with [`NEXT_CURSOR`], which is empty on the last page.
+const ENTRIES_ETAG: HeaderName = HeaderName::from_static("meshdrive-entries-etag");
+const NEXT_CURSOR: HeaderName = HeaderName::from_static("meshdrive-next-cursor");
 
 /// List a directory
 ///
@@ -29,12 +35,26 @@ pub async fn list_directory(
     request_headers: HeaderMap,
 ) -> ApiResult<Response> {
     let page = backend.drive.list_directory(&path, page, options).await?;
-    let body = serde_json::to_vec(&page).expect("a page has only text keys");
-    let etag = format!("\"{}\"", blake3::hash(&body));
-    let is_unchanged = request_headers.get(header::IF_NONE_MATCH).is_some_and(|known| *known == etag);
-    let headers =
-        [(header::ETAG, &etag[..]), (header::CACHE_CONTROL, "no-store"), (header::CONTENT_TYPE, "application/json")];
-    Ok(if is_unchanged { (StatusCode::NOT_MODIFIED, headers).into_response() } else { (headers, body).into_response() })
+    let entries_etag = compute_etag(&serde_json::to_vec(&page.entries).expect("an entry has only text keys"));
+    let next_cursor = page.next_cursor.as_deref().unwrap_or_default();
+    let etag = compute_etag(format!("{entries_etag}{next_cursor}").as_bytes());
+    let is_unchanged =
+        request_headers.get(header::IF_NONE_MATCH).is_some_and(|known| *known == etag || *known == entries_etag);
+    let headers = [
+        (header::ETAG, etag),
+        (ENTRIES_ETAG, entries_etag),
+        (NEXT_CURSOR, next_cursor.to_owned()),
+        (header::CACHE_CONTROL, "no-store".to_owned()),
+    ];
+    Ok(if is_unchanged {
+        (StatusCode::NOT_MODIFIED, headers).into_response()
+    } else {
+        (headers, Json(page)).into_response()
+    })
+}
+
+fn compute_etag(bytes: &[u8]) -> String {
+    format!("\"{}\"", blake3::hash(bytes))
 }
 
 /// Create a directory and its missing parents
