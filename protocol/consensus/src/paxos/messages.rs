@@ -70,6 +70,8 @@ pub enum Rejection {
     Outdated,
     #[error("it is catching up")]
     CatchingUp,
+    #[error("no quorum is caught up, so the shard waits for a new epoch")]
+    NeedsEpoch,
     #[error("{0}")]
     Unavailable(String),
     #[error("{0}")]

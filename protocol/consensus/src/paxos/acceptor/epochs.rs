@@ -1,5 +1,6 @@
 //! The acceptor's side of an epoch change: reports of its stopped state, and lookups of other peers' heads.
 
+use meshdrive_core::certificate::Incarnation;
 use meshdrive_core::environment::WriteBatch;
 use meshdrive_core::epoch::EpochId;
 use meshdrive_core::ids::{ShardId, Slot};
@@ -18,7 +19,7 @@ fn describe_generation(state: &mut GenerationState) -> GenerationReport {
         is_caught_up: state.is_caught_up,
         has_previous_state: state.has_previous_state(),
         is_first_run: state.is_first_run,
-        incarnations: state.get_incarnations().to_vec(),
+        knows_incarnations: state.get_incarnations().iter().map(|known| *known != Incarnation::default()).collect(),
     }
 }
 

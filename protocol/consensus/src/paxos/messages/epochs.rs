@@ -1,6 +1,5 @@
 //! The wire format of epoch changes.
 
-use meshdrive_core::certificate::IncarnationVector;
 use meshdrive_core::environment::{Method, Request};
 use meshdrive_core::epoch::EpochId;
 use meshdrive_core::ids::{BootId, FileKey, Generation, ShardId, Signature, Slot};
@@ -64,7 +63,8 @@ pub struct GenerationReport {
     pub has_previous_state: bool,
     /// Whether this is the acceptor's first start in a new drive.
     pub is_first_run: bool,
-    pub incarnations: IncarnationVector,
+    /// For each acceptor, whether this one knows an incarnation of it.
+    pub knows_incarnations: Vec<bool>,
 }
 
 /// Asks a ready acceptor whether records are in the history of its epoch.

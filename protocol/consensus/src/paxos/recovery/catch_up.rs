@@ -12,6 +12,7 @@ use super::Recovery;
 use super::epoch_planning::HAND_BACK_TIMEOUTS;
 use super::transfer::{Source, have_same_incarnations};
 use crate::paxos::acceptor::GenerationState;
+use crate::paxos::client::STEP_TIMEOUT;
 use crate::paxos::client::batcher::{BATCH_TIMEOUT, compute_resend_period};
 use crate::paxos::messages::{Rejection, RequiredState, ShardAction, ShardQuery, ShardReport};
 use crate::paxos::quorum::{Group, Round};
@@ -34,7 +35,8 @@ impl Recovery {
             } else if let Err(cause) = Box::pin(self.recover_state(shard, generation)).await {
                 tracing::debug!(%shard, generation, %cause, "the shard is not caught up yet");
                 // A change, such as another acceptor's start, ends the delay early.
-                let _ = self.environment.run_with_timeout(RETRY_DELAY, changes).await;
+                let delay = if cause == Rejection::NeedsEpoch { STEP_TIMEOUT } else { RETRY_DELAY };
+                let _ = self.environment.run_with_timeout(delay, changes).await;
             } else {
                 self.acceptor.get_shard(shard).generation_changes.notify(usize::MAX);
             }
@@ -147,7 +149,7 @@ impl Recovery {
         } else if *shard != ShardId::ROSTER {
             let is_founding = roster.get_shard(*shard).is_some_and(|row| row.is_founding_generation(*generation));
             self.report_stall(*shard, !is_founding);
-            return is_founding.then_some(()).ok_or(Rejection::CatchingUp);
+            return is_founding.then_some(()).ok_or(Rejection::NeedsEpoch);
         }
         let servers = roster.iterate_servers().map(|server| server.id);
         let others = servers.filter(|server| !group.acceptors.contains(server) && !self.roster.is_lost(*server));

@@ -12,9 +12,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use event_listener::Event;
+use futures::StreamExt;
 use futures::future::{Either, join_all, select};
 use futures::stream::FuturesUnordered;
-use futures::{StreamExt, stream};
 use meshdrive_core::environment::wait_until;
 use meshdrive_core::epoch::{EpochPlan, Scope};
 use meshdrive_core::ids::{PeerId, ShardId, Slot};
@@ -26,18 +26,18 @@ use parking_lot::Mutex;
 use self::survey::Survey;
 use super::Recovery;
 use super::catch_up::RETRY_DELAY;
-use super::handover::COORDINATOR_STAGGER;
 use crate::heads::list_active_acceptors;
 use crate::paxos::client::STEP_TIMEOUT;
 use crate::paxos::client::batcher::BATCH_TIMEOUT;
 use crate::paxos::messages::epochs::{ReadState, RequestEpoch};
-use crate::paxos::quorum::MAX_RESEND_INTERVAL;
 use crate::paxos::{CommitError, Draft, QueueWait, Step};
 
 /// How often an acceptor reports the shards in which it is not ready. Most catch-ups end before the first report.
 const REQUEST_INTERVAL: Duration = Duration::from_secs(1);
 /// How long an urgent report waits for the other shards' tasks.
 const REQUEST_BATCH_DELAY: Duration = Duration::from_millis(5);
+/// Each acceptor of the roster leaves each live one before it this long to begin an epoch.
+const PLANNER_STAGGER: Duration = Duration::from_secs(2);
 /// How long a survey waits for an acceptor that seems to be down, besides the round trips, and for one that is live.
 const ACCEPTOR_TIMEOUTS: RangeInclusive<Duration> = Duration::from_millis(300)..=BATCH_TIMEOUT;
 /// The same for a server that a cold start can do without. If that was not restored, it has newer records.
@@ -114,8 +114,17 @@ impl Recovery {
                 self.environment.sleep(RETRY_DELAY).await;
                 continue;
             }
-            self.environment.sleep(COORDINATOR_STAGGER * index as u32).await;
-            let (roster, shards) = (self.roster.get_roster(), self.list_surveyed_shards());
+            let (old_roster, old_shards) = (self.roster.get_roster(), self.list_surveyed_shards());
+            let predecessors = old_roster.roster_shard.get_acceptor_set().acceptors.iter().take(index);
+            let live_count = predecessors.filter(|&&acceptor| !(self.is_suspect)(acceptor)).count();
+            self.environment.sleep(PLANNER_STAGGER * live_count as u32).await;
+            let roster = self.roster.get_roster();
+            // An acceptor that is not ready in a new generation asks again.
+            let is_outdated = |&shard: &ShardId| {
+                old_shards.contains(&shard) && roster.get_shard(shard) != old_roster.get_shard(shard)
+            };
+            requested_shards.lock().retain(|shard| !is_outdated(shard));
+            let shards = self.list_surveyed_shards();
             let surveys = self.find_stalled_shards(&roster, &shards).await;
             if !surveys.is_empty() {
                 self.decide_epoch(Scope::HashShards, &surveys).await;
@@ -205,16 +214,15 @@ impl Recovery {
         call: impl Fn() -> F,
     ) -> Option<T> {
         let environment = &self.environment;
-        let resend_interval = MAX_RESEND_INTERVAL + self.client.estimate_round_trip(server) * 3;
-        // A request to a server that has not started yet may never arrive.
+        // A request to a server that has not started yet may never arrive. On a slow link, a copy would delay the reply.
         let replies = pin!(async {
             let mut calls = FuturesUnordered::new();
             loop {
                 calls.push(call());
-                let mut successes =
-                    pin!((&mut calls).filter_map(|reply| std::future::ready(reply.ok())).chain(stream::pending()));
-                if let Ok(Some(reply)) = environment.run_with_timeout(resend_interval, successes.next()).await {
-                    return reply;
+                match environment.run_with_timeout(STEP_TIMEOUT, calls.next()).await {
+                    Ok(Some(Ok(reply))) => return reply,
+                    Ok(_) => environment.sleep(RETRY_DELAY).await,
+                    Err(_) => {}
                 }
             }
         });

@@ -17,8 +17,8 @@ use crate::paxos::messages::{Rejection, RequiredState, ShardAction, ShardQuery};
 use crate::paxos::quorum::{Group, Round};
 use crate::paxos::{CommitError, Draft};
 
-/// Each acceptor of the roster log leaves the one before it this long to mark handovers complete, or to begin an epoch.
-pub(super) const COORDINATOR_STAGGER: Duration = Duration::from_millis(700);
+/// Each acceptor of the roster log leaves the one before it this long to mark handovers complete.
+const COORDINATOR_STAGGER: Duration = Duration::from_millis(700);
 /// How long the first finished handover waits for others, so that they share one roster record.
 const COMPLETION_BATCH_DELAY: Duration = Duration::from_secs(1);
 /// How long a handover that a quorum has finished waits for its other acceptors. Afterwards the old acceptors
@@ -84,6 +84,7 @@ impl Recovery {
             let group = self.client.get_group(roster, shard, generation)?;
             let ask_quorum = async |group: &Group, timeout| {
                 Round::new(&self.environment, group, |acceptor| self.send_query(group, acceptor, query))
+                    .await_pending_calls()
                     .collect_quorum(timeout)
                     .await
             };

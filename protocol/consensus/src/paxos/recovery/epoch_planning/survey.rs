@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 
-use meshdrive_core::certificate::Incarnation;
 use meshdrive_core::ids::{BootId, Generation, PeerId, ShardId};
 use meshdrive_core::roster::{AcceptorSet, Roster, Shard};
 use meshdrive_roster::ACCEPTOR_COUNT;
@@ -126,7 +125,7 @@ impl Survey<'_> {
     fn has_never_started(&self, acceptor: PeerId, generation: Generation) -> bool {
         let set = self.get_set(generation);
         let is_unknown = |report: &GenerationReport| {
-            set.find_index(acceptor).and_then(|index| report.incarnations.get(index)) == Some(&Incarnation::default())
+            set.find_index(acceptor).and_then(|index| report.knows_incarnations.get(index)) == Some(&false)
         };
         set.acceptors.len() == ACCEPTOR_COUNT
             && set.get_boot_id(acceptor).is_none()
