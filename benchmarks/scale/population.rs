@@ -12,7 +12,6 @@ use meshdrive_core::certificate::{CertifiedRecord, Incarnation, SignedVote, comp
 use meshdrive_core::encryption::SecretKey;
 use meshdrive_core::entry::{Entry, EntryKind, Manifest};
 use meshdrive_core::environment::Environment;
-use meshdrive_core::epoch::EpochId;
 use meshdrive_core::ids::{Ballot, DirectoryId, PeerId, RecordHash, RequestId};
 use meshdrive_core::path::derive_file_key;
 use meshdrive_core::record::{LogId, Record, RecordKind};
@@ -124,8 +123,7 @@ impl HeadWriter {
         let acceptor_set = self.roster.shards[usize::from(self.roster.get_log_shard(record.log).0)].get_acceptor_set();
         let ballot = Ballot { generation: 0, counter: 1, nonce: rand::random() };
         let incarnations = vec![Incarnation::default(); acceptor_set.acceptors.len()];
-        let digest =
-            compute_vote_digest(self.roster.drive_id, EpochId::INITIAL, record.compute_hash(), ballot, &incarnations);
+        let digest = compute_vote_digest(&self.roster, &record, record.compute_hash(), ballot, &incarnations);
         let sign_vote = |&acceptor| SignedVote {
             acceptor,
             incarnations: incarnations.clone(),

@@ -181,15 +181,18 @@ impl Node {
         let is_other = |server: &&Peer| server.id != self.directory.peer_id;
         let is_usable = |server: PeerId| self.liveness.is_live(server) && !full_peers.contains(&server);
         let live_servers = || roster.iterate_servers().filter(|server| !is_other(server) || is_usable(server.id));
-        let started_servers = roster
-            .iterate_servers()
-            .filter(|server| self.liveness.is_live(server.id) || roster.has_hosted_roster(server.site));
+        let is_awaited = |server: &Peer| {
+            self.liveness.get_downtime(server.id) < roster.get_repair_delay()
+                && roster.has_roster_acceptor_at(server.site)
+        };
+        let required_servers =
+            roster.iterate_servers().filter(|server| self.liveness.is_live(server.id) || is_awaited(server));
         let missing_count = REPLICA_COUNT.saturating_sub(count_hosts(live_servers().filter(is_other)));
         if missing_count > 0 {
             Some(format!(
                 "a save needs {REPLICA_COUNT} live servers besides this peer, on different hosts and not draining; {missing_count} are missing"
             ))
-        } else if count_sites(live_servers()) < count_sites(started_servers.filter(is_other)).min(2) {
+        } else if count_sites(live_servers()) < count_sites(required_servers.filter(is_other)).min(2) {
             Some("a save needs live servers at 2 sites, and only one site has any that are not draining".to_owned())
         } else {
             None

@@ -8,7 +8,7 @@ use crate::codec::hash_value;
 use crate::content::Content;
 use crate::epoch::EpochId;
 use crate::ids::{Ballot, BootId, DriveId, PeerId, RecordHash, Signature};
-use crate::record::{Record, SignedRecord, compute_writer_digest};
+use crate::record::{LogId, Record, SignedRecord, compute_writer_digest};
 use crate::roster::Roster;
 use crate::signing::Signer;
 
@@ -35,18 +35,32 @@ pub struct SignedVote {
     pub signature: Signature,
 }
 
-/// Returns the digest that an acceptor signs as its vote in `epoch`.
+/// Returns the digest that an acceptor signs as its vote for `record`, whose roster version `roster` includes.
 ///
-/// The branches of the roster log may give one generation to different epochs, so the ballot does not imply `epoch`.
+/// The branches of the roster log may give one generation to different epochs, and one roster version to different
+/// keys. So a vote in a file's log also signs the epoch of `ballot`, and the roster record that `record` names.
 pub fn compute_vote_digest(
-    drive_id: DriveId,
-    epoch: EpochId,
+    roster: &Roster,
+    record: &Record,
     record_hash: RecordHash,
     ballot: Ballot,
     incarnations: &[Incarnation],
 ) -> [u8; 32] {
-    let vote = (drive_id, record_hash, ballot, incarnations);
-    if epoch == EpochId::INITIAL { hash_value("vote", &vote) } else { hash_value("vote in epoch", &(epoch, vote)) }
+    if record.log == LogId::Roster {
+        return compute_unbound_vote_digest(roster.drive_id, record_hash, ballot, incarnations);
+    }
+    let branch = (roster.get_vote_epoch(record.log, ballot.generation), roster.get_record_id(record.roster_version));
+    hash_value("vote on branch", &(branch, roster.drive_id, record_hash, ballot, incarnations))
+}
+
+/// Returns the digest of a vote in the roster log, and of every vote from before storage format 5.
+pub fn compute_unbound_vote_digest(
+    drive_id: DriveId,
+    record_hash: RecordHash,
+    ballot: Ballot,
+    incarnations: &[Incarnation],
+) -> [u8; 32] {
+    hash_value("vote", &(drive_id, record_hash, ballot, incarnations))
 }
 
 /// A record with a quorum's votes at one ballot.
@@ -140,7 +154,8 @@ impl CertifiedRecord {
         let acceptor_set = roster
             .get_acceptor_set(roster.get_log_shard(self.log), self.ballot.generation)
             .ok_or(VerificationError::RosterTooOld)?;
-        let (epoch, mut voter_indexes) = (self.get_epoch(roster), BTreeSet::new());
+        let may_be_unbound = self.log != LogId::Roster && self.get_epoch(roster) == EpochId::INITIAL;
+        let (mut voter_indexes, mut is_unbound) = (BTreeSet::new(), false);
         for vote in &self.votes {
             let index = acceptor_set.find_index(vote.acceptor).ok_or(VerificationError::NoQuorum)?;
             let is_superseded =
@@ -148,8 +163,18 @@ impl CertifiedRecord {
             if is_superseded || !voter_indexes.insert(index) {
                 return Err(VerificationError::NoQuorum);
             }
-            let digest = compute_vote_digest(roster.drive_id, epoch, record_hash, self.ballot, &vote.incarnations);
-            verify_signature(roster, verifier, vote.acceptor, &digest, &vote.signature)?;
+            let verify_vote = |is_unbound| {
+                let digest = match is_unbound {
+                    true => compute_unbound_vote_digest(roster.drive_id, record_hash, self.ballot, &vote.incarnations),
+                    false => compute_vote_digest(roster, self, record_hash, self.ballot, &vote.incarnations),
+                };
+                verify_signature(roster, verifier, vote.acceptor, &digest, &vote.signature)
+            };
+            if let Err(error) = verify_vote(is_unbound) {
+                // The first vote shows the digest of all.
+                is_unbound = may_be_unbound && voter_indexes.len() == 1 && verify_vote(true).is_ok();
+                is_unbound.then_some(()).ok_or(error)?;
+            }
         }
         (voter_indexes.len() >= acceptor_set.get_certificate_size(self.log, self.ballot))
             .then_some(record_hash)

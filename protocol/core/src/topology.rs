@@ -30,6 +30,8 @@ pub enum Health {
     Suspect,
     /// Not live.
     Down,
+    /// Not live for the repair delay.
+    Absent,
 }
 
 /// One roster version, as seen from one peer.
@@ -143,7 +145,7 @@ impl Topology {
         compute_weight: impl Fn(usize, PeerId) -> u64,
     ) -> Vec<PeerId> {
         let mut servers: Vec<_> = self.get_site_servers(site).iter().copied().enumerate().collect();
-        servers.retain(|&(_, server)| get_health(server) != Health::Down);
+        servers.retain(|&(_, server)| get_health(server) < Health::Down);
         servers.sort_by_cached_key(|&(index, server)| (get_health(server), Reverse(compute_weight(index, server))));
         servers.into_iter().map(|(_, server)| server).collect()
     }

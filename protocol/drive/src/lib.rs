@@ -66,8 +66,10 @@ impl Services {
         let liveness = ServerLiveness::start(environment.clone(), roster.clone());
         let block_service = BlockService::start(environment.clone(), roster.clone(), store.clone(), liveness.clone());
         let (holder, servers) = (Arc::new(VoteHolder(block_service.clone())), liveness.clone());
-        let is_suspect = move |server| !servers.is_live(server) || servers.is_suspect(server);
-        let consensus = Consensus::start(environment.clone(), roster.clone(), heads.clone(), holder, is_suspect);
+        let find_downtime = move |server| {
+            (!servers.is_live(server) || servers.is_suspect(server)).then(|| servers.get_downtime(server))
+        };
+        let consensus = Consensus::start(environment.clone(), roster.clone(), heads.clone(), holder, find_downtime);
         let metadata_reader = MetadataReader::start(
             environment.clone(),
             roster.clone(),

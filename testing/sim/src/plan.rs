@@ -24,6 +24,8 @@ pub const ADMIN_PEER: PeerId = PeerId(0);
 pub const MIN_SERVER_COUNT: usize = 4;
 /// The smallest that a drive can have.
 pub const CHUNK_SIZE: u32 = 4096;
+/// Many faults last longer.
+pub const SHORT_REPAIR_DELAY_SECONDS: u64 = 1;
 /// A cache holds either nothing or everything.
 pub const CACHE_SIZES: [u64; 2] = [0, 1 << 30];
 /// Bodies near this length are streamed in stripes.
@@ -125,7 +127,7 @@ impl Plan {
             laptop_count: world.generate_choice(&[0, 1, 1, 2]),
             site_count: world.generate_choice(&[1, 3, 10]),
             shard_count: world.generate_choice(&[1, 1, 1, 2, 3]),
-            repair_delay_seconds: world.generate_choice(&[1, 3600]),
+            repair_delay_seconds: world.generate_choice(&[SHORT_REPAIR_DELAY_SECONDS, 3600]),
             retention_seconds: world.generate_choice(profile.retention_seconds),
             chunk_size: if max_body_length == STREAMED_LENGTH || profile.has_large_file { 1 << 17 } else { CHUNK_SIZE },
             cache_sizes: &CACHE_SIZES,

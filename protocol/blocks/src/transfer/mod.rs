@@ -190,7 +190,8 @@ impl BlockService {
         if server == self.environment.peer_id {
             Health::Responsive
         } else if !self.liveness.is_live(server) {
-            Health::Down
+            let is_absent = self.liveness.get_downtime(server) >= self.roster.get_roster().get_repair_delay();
+            if is_absent { Health::Absent } else { Health::Down }
         } else if self.is_suspect(server, tolerance)
             || (tolerance == Tolerance::Low && self.liveness.is_suspect(server))
         {

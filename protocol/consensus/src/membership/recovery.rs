@@ -3,9 +3,8 @@
 use std::sync::Arc;
 
 use futures::future::{join_all, try_join_all};
-use meshdrive_core::certificate::{CertifiedRecord, SignedVote, compute_vote_digest};
+use meshdrive_core::certificate::{CertifiedRecord, SignedVote, compute_unbound_vote_digest};
 use meshdrive_core::environment::{Method, Request};
-use meshdrive_core::epoch::EpochId;
 use meshdrive_core::ids::{Ballot, PeerId, RequestId};
 use meshdrive_core::interface::{ChangeOptions, DriveError, DriveResult, KeyRotation, RecoveryRequest, RemovalRequest};
 use meshdrive_core::record::{Record, RecordKind};
@@ -166,7 +165,7 @@ impl Membership {
                 "nothing was changed: {name} is reachable, so it is not lost"
             )));
         }
-        let digest = compute_vote_digest(roster.drive_id, EpochId::INITIAL, record.compute_hash(), record.ballot, &[]);
+        let digest = compute_unbound_vote_digest(roster.drive_id, record.compute_hash(), record.ballot, &[]);
         Ok(Some(SignedVote { acceptor, incarnations: Vec::new(), signature: self.environment.signer.sign(&digest) }))
     }
 }

@@ -1,6 +1,7 @@
 //! Assembles the parts of the protocol that every peer runs.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::Stream;
 use meshdrive_core::content::ContentHolder;
@@ -34,13 +35,14 @@ pub struct Consensus {
 impl Consensus {
     /// Starts the service. No head may be added to `heads` before this call, since history is written with each head.
     ///
-    /// `is_suspect` tells whether a server has probably failed. A fast proposal does not wait for its vote.
+    /// `find_downtime` returns `None` unless a server has probably failed, and then how long it has been down. A fast
+    /// proposal does not wait for the vote of such a server, and after the repair delay a cold start does not either.
     pub fn start(
         environment: Environment,
         roster: Arc<RosterStore>,
         heads: Arc<HeadStore>,
         holder: Arc<dyn ContentHolder>,
-        is_suspect: impl Fn(PeerId) -> bool + Send + Sync + 'static,
+        find_downtime: impl Fn(PeerId) -> Option<Duration> + Send + Sync + 'static,
     ) -> Arc<Self> {
         let reader = Arc::new(LogReader {
             logs: Arc::new(Logs::new(environment.clone(), roster.clone(), heads.clone())),
@@ -53,11 +55,11 @@ impl Consensus {
         let events = EventSender::new();
         let roster_lease = Arc::new(RosterLease::new(reader.environment.clone()));
         let acceptor = Acceptor::start(reader.clone(), holder, events.clone());
-        let is_suspect = Arc::new(is_suspect);
-        let shared_predicate = is_suspect.clone();
-        let predicate = Box::new(move |server| shared_predicate(server));
+        let find_downtime = Arc::new(find_downtime);
+        let shared_function = find_downtime.clone();
+        let predicate = Box::new(move |server| shared_function(server).is_some());
         let proposer = Arc::new(Proposer::new(reader.clone(), roster_lease.clone(), events.clone(), predicate));
-        let recovery = Recovery::start(reader.clone(), acceptor, proposer.clone(), is_suspect);
+        let recovery = Recovery::start(reader.clone(), acceptor, proposer.clone(), find_downtime);
         Arc::new(Self { reader, proposer, recovery, roster_lease, events })
     }
 

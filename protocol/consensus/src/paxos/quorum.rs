@@ -102,6 +102,8 @@ pub struct Round<'a, T> {
     deferred: Vec<PeerId>,
     /// The index of an acceptor that counts toward a fallback without answering.
     optional_index: Option<usize>,
+    /// Whether the fallback needs no further answers once a preferred quorum is impossible.
+    has_early_fallback: bool,
     /// Each resend is delayed to the next multiple of this time, unless it is zero.
     resend_period: Duration,
     /// Whether an acceptor is asked again while an earlier call to it is pending.
@@ -132,6 +134,7 @@ impl<'a, T: Send + 'a> Round<'a, T> {
             excluded,
             deferred,
             optional_index: None,
+            has_early_fallback: false,
             resend_period,
             repeats_pending_calls: true,
             pending_indexes,
@@ -152,6 +155,11 @@ impl<'a, T: Send + 'a> Round<'a, T> {
     /// Lets [`Self::collect_answers`] fall back without the answer of the acceptor at `optional_index`.
     pub fn with_optional_acceptor(self, optional_index: Option<usize>) -> Self {
         Self { optional_index, ..self }
+    }
+
+    /// Makes [`Self::collect_answers`] return as soon as a preferred quorum is impossible.
+    pub fn with_early_fallback(self) -> Self {
+        Self { has_early_fallback: true, ..self }
     }
 
     /// Makes all rounds with the same `resend_period` resend together, so that their requests share batches.
@@ -195,7 +203,7 @@ impl<'a, T: Send + 'a> Round<'a, T> {
             let fallback_count = fallback_count - usize::from(lacks_optional_answer);
             let has_fallback = answer_count >= fallback_count;
             let is_quorum_impossible = preferred_count + open_count < self.group.quorum_size;
-            if has_fallback && (is_quorum_impossible || now >= deadline) {
+            if is_quorum_impossible && (has_fallback || self.has_early_fallback) || has_fallback && now >= deadline {
                 return Ok(self.tally.take_answers(|_| true));
             }
             if now >= deadline || is_quorum_impossible && answer_count + open_count < fallback_count {

@@ -132,9 +132,9 @@ impl Drive {
         }));
         let liveness = Arc::new(ExactLiveness { observer: PeerId(id), connectivity: self.connectivity.clone() });
         let servers = liveness.clone();
-        let is_suspect = move |server| !servers.is_live(server);
+        let find_downtime = move |server| (!servers.is_live(server)).then_some(Duration::ZERO);
         let consensus =
-            Consensus::start(environment.clone(), roster.clone(), heads.clone(), Arc::new(NoContent), is_suspect);
+            Consensus::start(environment.clone(), roster.clone(), heads.clone(), Arc::new(NoContent), find_downtime);
         self.peers.insert(
             id,
             (

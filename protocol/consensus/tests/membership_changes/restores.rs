@@ -280,6 +280,9 @@ fn server_that_was_not_restored_hands_back_its_saves_and_its_epoch() {
             drive.list_peers().into_iter().for_each(|id| drive.start_peer(id));
         }
         (0..3).for_each(|number| assert!(save_file(&drive, spare, 1, 50 + number)));
+        // A server that is no acceptor supplies only an epoch whose handover its roster shows as complete.
+        let is_complete = || drive.get_roster(spare).iterate_shards().all(|(_, row)| row.get_active_sets().len() == 1);
+        assert!(drive.simulation.run_until(TIMEOUT, is_complete));
         restore_backups(&mut drive, &backups);
         assert_eq!(describe_latest(&drive, WRITER, 1), Some((spare, 4)));
         let LogId::File(file_key) = create_log(1) else { unreachable!() };

@@ -2,8 +2,7 @@
 
 use std::sync::Arc;
 
-use meshdrive_core::certificate::{CertifiedRecord, SignedVote, compute_vote_digest};
-use meshdrive_core::epoch::EpochId;
+use meshdrive_core::certificate::{CertifiedRecord, SignedVote, compute_unbound_vote_digest};
 use meshdrive_core::ids::{Ballot, PeerId, RecordHash, RequestId, Slot};
 use meshdrive_core::record::{LogId, Record, RecordKind};
 use meshdrive_core::signing::Signer;
@@ -15,7 +14,7 @@ pub const FOUNDER: PeerId = PeerId(0);
 
 pub fn certify_record(genesis: &Genesis, record: Record, generation: u32, voters: &[PeerId]) -> Arc<CertifiedRecord> {
     let (drive_id, ballot) = (genesis.get_roster().drive_id, Ballot { generation, counter: 1, nonce: 0 });
-    let digest = compute_vote_digest(drive_id, EpochId::INITIAL, record.compute_hash(), ballot, &[]);
+    let digest = compute_unbound_vote_digest(drive_id, record.compute_hash(), ballot, &[]);
     let sign_vote = |&acceptor| SignedVote {
         acceptor,
         incarnations: Vec::new(),

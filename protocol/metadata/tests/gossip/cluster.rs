@@ -164,7 +164,7 @@ impl Cluster {
         let roster = RosterStore::start(environment.clone(), &self.genesis, derive_grant_seed(peer)).unwrap();
         let heads = HeadStore::start(environment.clone(), roster.clone());
         let consensus =
-            Consensus::start(environment.clone(), roster.clone(), heads.clone(), Arc::new(NoContent), |_| false);
+            Consensus::start(environment.clone(), roster.clone(), heads.clone(), Arc::new(NoContent), |_| None);
         let liveness = ServerLiveness::start(environment.clone(), roster.clone());
         let availability = self.availability.clone();
         let metadata_reader = MetadataReader::start(

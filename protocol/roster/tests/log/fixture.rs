@@ -3,9 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use meshdrive_core::certificate::{CertifiedRecord, SignedVote, compute_vote_digest};
+use meshdrive_core::certificate::{CertifiedRecord, SignedVote, compute_unbound_vote_digest};
 use meshdrive_core::encryption::SecretKey;
-use meshdrive_core::epoch::EpochId;
 use meshdrive_core::ids::{Ballot, MemberId, PeerId, RequestId};
 use meshdrive_core::record::{Record, RecordKind};
 use meshdrive_core::roster::{PeerKind, Role, Roster};
@@ -74,7 +73,7 @@ impl Drive {
             ..head.signed.record.clone()
         };
         let ballot = Ballot::default();
-        let digest = compute_vote_digest(roster.drive_id, EpochId::INITIAL, record.compute_hash(), ballot, &[]);
+        let digest = compute_unbound_vote_digest(roster.drive_id, record.compute_hash(), ballot, &[]);
         let sign_vote = |&acceptor| SignedVote {
             acceptor,
             incarnations: Vec::new(),

@@ -2,8 +2,7 @@
 
 use std::sync::Arc;
 
-use meshdrive_core::certificate::{CertifiedRecord, SignedVote, compute_vote_digest};
-use meshdrive_core::epoch::EpochId;
+use meshdrive_core::certificate::{CertifiedRecord, SignedVote, compute_unbound_vote_digest};
 use meshdrive_core::ids::PeerId;
 use meshdrive_core::signing::Signer;
 use meshdrive_roster::{Recovery, Removal, RosterChange};
@@ -18,7 +17,7 @@ fn certify_recovery(drive: &Drive, writer: u32, survivor_count: u32, voter_count
     let mut record =
         drive.certify_change(writer, &RosterChange::Recover(Box::new(Recovery::new(&roster, removal, rotation))));
     record.ballot.generation = 1;
-    let digest = compute_vote_digest(roster.drive_id, EpochId::INITIAL, record.compute_hash(), record.ballot, &[]);
+    let digest = compute_unbound_vote_digest(roster.drive_id, record.compute_hash(), record.ballot, &[]);
     let sign_vote = |acceptor| SignedVote {
         acceptor,
         incarnations: Vec::new(),

@@ -4,13 +4,14 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use meshdrive_core::ids::{PeerId, RosterVersion};
-use meshdrive_core::roster::AcceptorSet;
+use meshdrive_core::roster::{AcceptorSet, Roster};
 use meshdrive_simenv::DiskImage;
 use parking_lot::Mutex;
 
 use crate::Services;
 use crate::cluster::Cluster;
 use crate::packs::PackImage;
+use crate::plan::SHORT_REPAIR_DELAY_SECONDS;
 
 type Backup = (DiskImage, PackImage);
 
@@ -30,6 +31,15 @@ fn has_recovered(services: &Services, lost_version: RosterVersion) -> bool {
         && !roster.iterate_shards().any(|(shard, _)| services.consensus.recovery.is_catching_up(shard))
 }
 
+/// Returns whether `set` may lose decided records if the acceptors that `has_lost_state` selects lose their state.
+///
+/// A fault can outlast a short repair delay. A cold start then omits one acceptor, which counts as another loss.
+pub fn may_lose_records(roster: &Roster, set: &AcceptorSet, has_lost_state: impl Fn(PeerId) -> bool) -> bool {
+    let may_omit = roster.repair_delay_seconds <= SHORT_REPAIR_DELAY_SECONDS && set.acceptors.len() > 3;
+    let lost_count = set.acceptors.iter().filter(|&&acceptor| has_lost_state(acceptor)).count();
+    lost_count + usize::from(may_omit) >= set.get_quorum_size()
+}
+
 impl DiskLosses {
     pub fn new(cluster: &Arc<Cluster>) -> Arc<Self> {
         Arc::new(Self { cluster: cluster.clone(), backups: Mutex::default(), unrecovered_peers: Mutex::default() })
@@ -45,7 +55,7 @@ impl DiskLosses {
     pub fn is_within_bound(&self, peer: PeerId) -> bool {
         let (roster, unrecovered_peers) = (self.cluster.find_newest_roster(), self.unrecovered_peers.lock());
         let is_lost = |set: &AcceptorSet| {
-            set.has_quorum(|acceptor| acceptor == peer || unrecovered_peers.contains_key(&acceptor))
+            may_lose_records(&roster, set, |acceptor| acceptor == peer || unrecovered_peers.contains_key(&acceptor))
         };
         let mut sets = roster.iterate_shards().flat_map(|(_, shard)| &shard.generations);
         let servers = roster.iterate_servers().filter(|server| !server.is_draining).map(|server| server.id);

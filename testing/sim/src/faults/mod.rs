@@ -15,7 +15,7 @@ use meshdrive_roster::ACCEPTOR_COUNT;
 use meshdrive_simenv::{Message, NetworkFaults, Verdict, World};
 use parking_lot::Mutex;
 
-pub use self::disks::DiskLosses;
+pub use self::disks::{DiskLosses, may_lose_records};
 pub use self::messages::FlowFaults;
 use crate::cluster::Cluster;
 use crate::observer::{ACCEPT, FAST_ACCEPT, PREPARE};

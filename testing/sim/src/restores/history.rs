@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 
 use crate::Services;
 use crate::checker::{CheckResult, Checker, ensure};
+use crate::faults::may_lose_records;
 
 /// A record, or the empty log at slot 0.
 pub type Position = (Slot, RecordHash);
@@ -57,7 +58,7 @@ impl History {
     /// Returns whether a quorum of some generation would be rolled back, if `server` were too.
     pub fn exceeds_fault_bound(&self, roster: &Roster, server: PeerId) -> bool {
         let mut sets = roster.iterate_shards().flat_map(|(_, shard)| &shard.generations);
-        sets.any(|set| set.has_quorum(|acceptor| acceptor == server || self.rolled_back_servers.contains(&acceptor)))
+        sets.any(|set| may_lose_records(roster, set, |id| id == server || self.rolled_back_servers.contains(&id)))
     }
 
     pub fn add_rollback(&mut self, roster: &Roster, server: PeerId) {

@@ -17,7 +17,7 @@ use meshdrive_simenv::World;
 pub use self::history::HistoryChecker;
 use crate::checker::CheckResult;
 use crate::cluster::Cluster;
-use crate::plan::{CACHE_SIZES, CHUNK_SIZE, Plan, Topology};
+use crate::plan::{CACHE_SIZES, CHUNK_SIZE, Plan, SHORT_REPAIR_DELAY_SECONDS, Topology};
 use crate::profile::{LONG_RETENTION_SECONDS, PROFILES};
 use crate::random::Distributions;
 
@@ -25,12 +25,15 @@ use crate::random::Distributions;
 const WORKLOAD_PACE_COUNT: u32 = 80;
 
 pub fn generate_plan(world: &World) -> Plan {
+    let server_count = world.generate_choice(&[4, 5, 5, 6, 7, 7]);
+    // With spare servers, two roster branches could each replace most acceptors, and only an admin can choose then.
+    let has_short_delay = server_count <= 5 && world.generate_bool(0.4);
     let topology = Topology {
-        server_count: world.generate_choice(&[4, 5, 5, 6, 7, 7]),
+        server_count,
         laptop_count: world.generate_choice(&[1, 2]),
         site_count: world.generate_choice(&[1, 3]),
         shard_count: world.generate_choice(&[1, 1, 2]),
-        repair_delay_seconds: 3600,
+        repair_delay_seconds: if has_short_delay { SHORT_REPAIR_DELAY_SECONDS } else { 3600 },
         retention_seconds: LONG_RETENTION_SECONDS,
         chunk_size: CHUNK_SIZE,
         cache_sizes: &CACHE_SIZES,

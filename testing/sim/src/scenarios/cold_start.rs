@@ -1,5 +1,7 @@
 //! Starts with a missing server, and catch-ups during which a source loses its disk.
 
+use std::collections::BTreeMap;
+
 use meshdrive_consensus::paxos::messages::{EnvelopeBatch, ShardQuery};
 use meshdrive_core::ids::{DirectoryId, ShardId};
 use meshdrive_simenv::Message;
@@ -154,7 +156,8 @@ fn source_that_loses_its_disk_between_votes_and_heads_does_not_count() {
 
 #[test]
 fn restart_without_one_server_saves_and_reads_in_the_other_shards() {
-    const SERVER_COUNT: u32 = 8;
+    // Some of these are acceptors of neither the roster nor the root directory.
+    const SERVER_COUNT: u32 = 12;
     let mut usable_count = 0;
     for missing_server in (0..SERVER_COUNT).map(PeerId) {
         let simulation = Simulation::new(1);
@@ -190,4 +193,31 @@ fn restart_without_one_server_saves_and_reads_in_the_other_shards() {
         assert_eq!(cluster.checker.take_results().0, None);
     }
     assert!(usable_count > 0);
+}
+
+#[test]
+fn cold_start_of_256_shards_finishes_beside_a_site_with_slow_uplinks() {
+    const BYTES_PER_SECOND: f64 = 50_000.0;
+    let simulation = Simulation::new(1);
+    let cluster = start_sized_cluster(&simulation, 6, 256);
+    let (world, topology) = (simulation.get_world(), cluster.plan.topology);
+    let servers = topology.list_servers();
+    servers.iter().for_each(|&server| cluster.stop_peer(server, World::crash_peer));
+    let mut idle_times = BTreeMap::new();
+    simulation.set_message_filter(move |message| {
+        if topology.get_site(message.source) != topology.get_site(PeerId(2)) {
+            return Verdict::Deliver;
+        }
+        let (now, idle_time) = (world.get_time(), idle_times.entry(message.source).or_insert(Duration::ZERO));
+        *idle_time = now.max(*idle_time) + Duration::from_secs_f64(message.payload.len() as f64 / BYTES_PER_SECOND);
+        Verdict::Delay(*idle_time - now)
+    });
+    servers.iter().for_each(|&server| cluster.start_peer(server));
+    for _ in 0..120 {
+        simulation.run_for(Duration::from_secs(1));
+        if check_readiness(&cluster).is_ok() {
+            break;
+        }
+    }
+    assert_eq!(check_readiness(&cluster), Ok(()));
 }

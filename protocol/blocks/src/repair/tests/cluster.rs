@@ -85,7 +85,7 @@ impl Cluster {
         };
         let block_service = BlockService::start(environment.clone(), roster.clone(), store.clone(), liveness.clone());
         let holder = Arc::new(VoteHolder(block_service.clone()));
-        let consensus = Consensus::start(environment.clone(), roster.clone(), heads.clone(), holder, |_| false);
+        let consensus = Consensus::start(environment.clone(), roster.clone(), heads.clone(), holder, |_| None);
         let metadata_reader = MetadataReader::start(
             environment.clone(),
             roster.clone(),

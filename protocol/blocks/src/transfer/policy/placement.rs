@@ -127,12 +127,13 @@ impl<'a> Planner<'a> {
             let ranked = site_servers.iter().enumerate();
             candidates.extend(ranked.map(|(rank, &(peer, health))| Candidate { peer, health, site_weight, rank }));
             // Repair prefers a third host at a site that has a holder to waiting for a site that is down.
-            // A save waits for it, unless the site was just added and its servers have not started.
-            let has_started = || topology.roster.has_hosted_roster(site_servers[0].0.site);
-            site_count += usize::from(site_servers[0].1 != Health::Down || (writer.is_some() && has_started()));
+            // A save waits for it until the repair delay ends, unless its servers have never started.
+            let (server, health) = site_servers[0];
+            let is_awaited = || health == Health::Down && topology.roster.has_roster_acceptor_at(server.site);
+            site_count += usize::from(health < Health::Down || (writer.is_some() && is_awaited()));
         }
         let writer = writer.and_then(|writer| topology.roster.get_peer(writer));
-        let reachable = candidates.iter().filter(|candidate| candidate.health != Health::Down);
+        let reachable = candidates.iter().filter(|candidate| candidate.health < Health::Down);
         let reachable_sites: BTreeSet<_> = reachable.map(|candidate| candidate.peer.site).collect();
         if let Some(peer) = writer.filter(|peer| topology.accepts_replicas(peer.id))
             && site_count > 1
@@ -148,7 +149,7 @@ impl<'a> Planner<'a> {
     pub fn remove_ineligible(&self, placement: &mut Placement) {
         placement.assignments.retain(|assignment| {
             let mut candidates = self.candidates.iter();
-            candidates.any(|candidate| candidate.peer.id == assignment.peer && candidate.health != Health::Down)
+            candidates.any(|candidate| candidate.peer.id == assignment.peer && candidate.health < Health::Down)
         });
     }
 

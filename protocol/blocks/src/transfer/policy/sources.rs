@@ -138,7 +138,7 @@ impl SourceSelector<'_> {
             let weight = compute_rendezvous_weight(key, &server.id);
             (!topology.is_well_connected(server.id), holder_sites.contains(&server.site), weight)
         });
-        let live_servers = servers.iter().map(|server| server.id).filter(|&server| get_health(server) != Health::Down);
+        let live_servers = servers.iter().map(|server| server.id).filter(|&server| get_health(server) < Health::Down);
         let mut servers: Vec<PeerId> = live_servers.take(MAX_ALTERNATIVES).collect();
         servers.sort_by_cached_key(|&server| get_health(server));
         servers

@@ -65,14 +65,15 @@ fn placement_is_valid_whenever_the_roster_allows_it() {
 }
 
 #[test]
-fn second_site_is_required_only_once_a_server_there_has_started() {
+fn second_site_is_required_from_the_start_of_a_server_there_until_it_is_absent() {
     let new_server = PeerId(6);
-    for (has_started, expected_missing_count) in [(false, 0), (true, 1)] {
+    let cases = [(false, Health::Down, 0), (true, Health::Down, 1), (true, Health::Absent, 0)];
+    for (has_started, health, expected_missing_count) in cases {
         let mut roster = create_roster(2, 6);
         roster.peers.truncate(7);
         roster.roster_shard.generations[0].acceptors = vec![if has_started { new_server } else { WRITER }];
         let topology = Topology::new(Arc::new(roster), WRITER);
-        let get_health = |server| if server == new_server { Health::Down } else { Health::Responsive };
+        let get_health = |server| if server == new_server { health } else { Health::Responsive };
         let planner = Planner::new(&topology, FileKey::from_bytes([0; 32]), Some(WRITER), &get_health);
         let mut placement = Placement::default();
         planner.fill_placement(&mut placement, REPLICA_COUNT, false, &BTreeSet::new());

@@ -75,8 +75,7 @@ impl Acceptor {
         incarnations: IncarnationVector,
     ) -> SignedVote {
         let roster = self.roster.get_roster();
-        let epoch = roster.get_vote_epoch(vote.proposal.record.log, vote.ballot.generation);
-        let digest = compute_vote_digest(roster.drive_id, epoch, record_hash, vote.ballot, &incarnations);
+        let digest = compute_vote_digest(&roster, &vote.proposal.record, record_hash, vote.ballot, &incarnations);
         SignedVote {
             acceptor: self.environment.peer_id,
             incarnations,

@@ -136,8 +136,9 @@ impl Proposer {
             heads: head.chain(cutover).cloned().chain(self.get_primary_head(view.head.as_deref())).collect(),
         };
         let answer = self.client.call_acceptor(&ballot_guard.group, acceptor, request).await?;
-        let (epoch, ballot) = (ballot_guard.group.epoch, ballot_guard.ballot);
-        let digest = compute_vote_digest(roster.drive_id, epoch, record_hash, ballot, &answer.incarnations);
+        // The record of another proposer may name a later roster than that of `view`.
+        let (roster, ballot) = (self.roster.get_roster(), ballot_guard.ballot);
+        let digest = compute_vote_digest(&roster, &proposal.record, record_hash, ballot, &answer.incarnations);
         let is_valid = acceptor == self.environment.peer_id
             || roster
                 .get_peer(acceptor)

@@ -85,8 +85,7 @@ impl LogReader {
             }
             let Some(head) = self.logs.get_head(log).filter(|head| head.slot >= intent.primary_slot) else {
                 // The primary record continues the slot before it, so it can never be decided if that is lost.
-                let is_lost = self.logs.get_head_slot(log) + 1 < intent.primary_slot
-                    && self.roster.get_roster().predates_lossy_recovery(&intent.entry);
+                let is_lost = self.logs.get_head_slot(log) + 1 < intent.primary_slot;
                 return Ok(if is_lost { Ok(false) } else { Err((log, intent.primary_slot)) });
             };
             let record = if head.slot == intent.primary_slot || intent.is_committed_by(&head) {

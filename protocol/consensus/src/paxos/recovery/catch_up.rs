@@ -4,13 +4,15 @@ use std::pin::pin;
 use std::time::Duration;
 
 use futures::future::{Either, join_all, select};
+use meshdrive_core::backoff::Backoff;
 use meshdrive_core::certificate::Incarnation;
 use meshdrive_core::ids::{Generation, PeerId, ShardId};
+use meshdrive_core::roster::{Roster, Shard};
 use meshdrive_roster::ACCEPTOR_COUNT;
 
-use super::Recovery;
 use super::epoch_planning::HAND_BACK_TIMEOUTS;
 use super::transfer::{Source, have_same_incarnations};
+use super::{MIN_PARTICIPANT_COUNT, Recovery};
 use crate::paxos::acceptor::GenerationState;
 use crate::paxos::client::STEP_TIMEOUT;
 use crate::paxos::client::batcher::{BATCH_TIMEOUT, compute_resend_period};
@@ -19,11 +21,25 @@ use crate::paxos::quorum::{Group, Round};
 
 /// The delay after a failed step. It has no jitter, so that the shards' next requests share a message.
 pub(super) const RETRY_DELAY: Duration = Duration::from_millis(200);
+/// The delays of a catch-up while its shard seems to need an epoch. On a slow link, more attempts would displace the survey.
+const EPOCH_BACKOFF: Backoff = Backoff::new(STEP_TIMEOUT, BATCH_TIMEOUT);
+/// How often a catch-up that waits checks which acceptors have been down for the repair delay.
+const ABSENCE_INTERVAL: Duration = Duration::from_secs(1);
+
+/// The answers that a round returns if no quorum gives the preferred one.
+enum Fallback {
+    /// Those of all other acceptors that are not lost, except perhaps the one at this index.
+    AllBut(Option<usize>),
+    /// Those that rule the quorum out.
+    Early,
+}
 
 impl Recovery {
     /// Makes this acceptor ready whenever it is not, and returns when the generation is retired or abandoned.
     pub(super) async fn maintain_readiness(&self, shard: ShardId, generation: Generation) {
+        let mut epoch_backoff = EPOCH_BACKOFF;
         loop {
+            let roster = self.roster.get_roster();
             let changes = self.acceptor.get_shard(shard).generation_changes.listen();
             let read_flags = |state: &mut GenerationState| (state.is_ready(), state.is_abandoned);
             let Ok((is_ready, false)) = self.acceptor.update_generation(shard, generation, read_flags) else { return };
@@ -34,13 +50,24 @@ impl Recovery {
                 changes.await;
             } else if let Err(cause) = Box::pin(self.recover_state(shard, generation)).await {
                 tracing::debug!(%shard, generation, %cause, "the shard is not caught up yet");
-                // A change, such as another acceptor's start, ends the delay early.
-                let delay = if cause == Rejection::NeedsEpoch { STEP_TIMEOUT } else { RETRY_DELAY };
-                let _ = self.environment.run_with_timeout(delay, changes).await;
+                if cause == Rejection::NeedsEpoch {
+                    self.wait_for_epoch(shard, &roster, epoch_backoff.take_delay()).await;
+                } else {
+                    // A change, such as another acceptor's start, ends the delay early.
+                    _ = self.environment.run_with_timeout(RETRY_DELAY, changes).await;
+                }
             } else {
                 self.acceptor.get_shard(shard).generation_changes.notify(usize::MAX);
             }
         }
+    }
+
+    /// Waits until `shard` has a later generation than in `roster`, for at most `timeout`. Quorum syncs wait meanwhile.
+    async fn wait_for_epoch(&self, shard: ShardId, roster: &Roster, timeout: Duration) {
+        self.shards_without_quorum.lock().insert(shard);
+        _ = self.environment.run_with_timeout(timeout, self.wait_for_next_generation(shard, roster)).await;
+        self.shards_without_quorum.lock().remove(&shard);
+        self.acceptor.get_shard(shard).generation_changes.notify(usize::MAX);
     }
 
     /// Takes the next step toward readiness.
@@ -89,7 +116,7 @@ impl Recovery {
     async fn find_inheritance_sources(&self, group: &Group) -> Result<Vec<Source>, Rejection> {
         let is_ready = |report: &ShardReport| report.is_caught_up && report.has_previous_state;
         let read_source = |acceptor| self.read_votes(group, acceptor, RequiredState::Any, None);
-        let mut first_round = self.call_other_acceptors(group, None, read_source, is_ready).await?;
+        let mut first_round = self.call_other_acceptors(group, Fallback::AllBut(None), read_source, is_ready).await?;
         if let Some(index) = first_round.iter().position(|source| is_ready(&source.value)) {
             return Ok(vec![first_round.swap_remove(index)]);
         }
@@ -97,7 +124,7 @@ impl Recovery {
             return Err(Rejection::CatchingUp);
         }
         // As in a cold start, two rounds with the same incarnations show one instant.
-        let second_round = self.call_other_acceptors(group, None, read_source, is_ready).await?;
+        let second_round = self.call_other_acceptors(group, Fallback::AllBut(None), read_source, is_ready).await?;
         let is_state_lost = have_same_incarnations(&first_round, &second_round)
             && second_round.iter().all(|source| !source.value.has_previous_state);
         is_state_lost.then_some(second_round).ok_or(Rejection::CatchingUp)
@@ -110,18 +137,32 @@ impl Recovery {
         let incarnation = self.acceptor.update_generation(shard, generation, |state| state.get_incarnation())?;
         // Otherwise a start after a power loss could repeat the counter, and later be superseded by this incarnation.
         self.environment.database.sync().await?;
-        let sources = run_until_change(self.find_sources(group, incarnation), changes).await?;
+        let absent = self.find_absent_acceptor(group);
+        let absence_change = pin!(async {
+            while self.find_absent_acceptor(group) == absent {
+                self.environment.sleep(ABSENCE_INTERVAL).await;
+            }
+        });
+        let sources = self.find_sources(group, incarnation, absent);
+        let sources = run_until_change(sources, select(changes, absence_change)).await?;
         self.merge_sources(group, &sources).await?;
         self.acceptor
             .update_generation(shard, generation, |state| self.finish_catch_up(state, incarnation, &sources))?
     }
 
     /// Returns a quorum of other acceptors that are caught up or, in a cold start, all others that may have voted.
-    async fn find_sources(&self, group: &Group, incarnation: Incarnation) -> Result<Vec<Source>, Rejection> {
+    /// The acceptor at index `absent` need not be among those.
+    async fn find_sources(
+        &self,
+        group: &Group,
+        incarnation: Incarnation,
+        absent: Option<usize>,
+    ) -> Result<Vec<Source>, Rejection> {
         let has_quorum =
             |sources: &[Source]| sources.iter().filter(|source| source.value.is_caught_up).count() >= group.quorum_size;
-        self.reserve_incarnation(group, incarnation).await?;
-        let omitted = self.find_unstarted_acceptor(group)?;
+        self.reserve_incarnation(group, incarnation, absent).await?;
+        let unstarted = self.find_unstarted_acceptor(group)?;
+        let omitted = unstarted.or(absent);
         let first_round = self.run_catch_up_round(group, incarnation, omitted).await?;
         if has_quorum(&first_round) {
             return Ok(first_round);
@@ -133,7 +174,8 @@ impl Recovery {
         if has_quorum(&second_round) {
             return Ok(second_round);
         }
-        self.check_omission(group, omitted, &second_round)?;
+        self.check_omission(group, unstarted, &second_round)?;
+        self.check_absence(group, absent.filter(|_| unstarted.is_none()), &second_round)?;
         have_same_incarnations(&first_round, &second_round).then_some(second_round).ok_or(Rejection::Outdated)
     }
 
@@ -146,10 +188,11 @@ impl Recovery {
         let is_first_run = self.acceptor.update_generation(*shard, *generation, |state| state.is_first_run)?;
         if is_first_run && sources.iter().all(|source| source.value.is_first_run) {
             return Ok(());
+        } else if self.has_epochs(group) {
+            self.report_stall(*shard, true);
+            return Err(Rejection::NeedsEpoch);
         } else if *shard != ShardId::ROSTER {
-            let is_founding = roster.get_shard(*shard).is_some_and(|row| row.is_founding_generation(*generation));
-            self.report_stall(*shard, !is_founding);
-            return is_founding.then_some(()).ok_or(Rejection::NeedsEpoch);
+            return Ok(());
         }
         let servers = roster.iterate_servers().map(|server| server.id);
         let others = servers.filter(|server| !group.acceptors.contains(server) && !self.roster.is_lost(*server));
@@ -158,6 +201,12 @@ impl Recovery {
         };
         join_all(others.map(pull_records)).await;
         Ok(())
+    }
+
+    /// Returns whether `group` decides the records of files. A founding generation is too small for that.
+    fn has_epochs(&self, group: &Group) -> bool {
+        let is_founding = |row: &Shard| row.is_founding_generation(group.generation);
+        group.shard != ShardId::ROSTER && !self.roster.get_roster().get_shard(group.shard).is_some_and(is_founding)
     }
 
     /// Returns the index of an acceptor that a cold start need not wait for, because it seems never to have started.
@@ -194,11 +243,38 @@ impl Recovery {
         })?
     }
 
+    /// Returns the index of an acceptor that has been down for the repair delay, if `group` can do without it.
+    fn find_absent_acceptor(&self, group: &Group) -> Option<usize> {
+        let has_spare = group.acceptors.len() > MIN_PARTICIPANT_COUNT
+            && !group.acceptors.iter().any(|&acceptor| self.roster.is_lost(acceptor));
+        let is_absent = |&acceptor: &PeerId| acceptor != self.environment.peer_id && self.is_absent(acceptor);
+        group.acceptors.iter().position(is_absent).filter(|_| has_spare)
+    }
+
+    /// Fails if `sources` lack the acceptor at index `absent`, and wiped disks leave the others without a quorum.
+    fn check_absence(&self, group: &Group, absent: Option<usize>, sources: &[Source]) -> Result<(), Rejection> {
+        if !absent.is_some_and(|index| sources.iter().all(|source| source.acceptor != group.acceptors[index])) {
+            return Ok(());
+        }
+        let roster = self.roster.get_roster();
+        let is_complete = roster.get_shard(group.shard).is_some_and(|row| row.complete_generation >= group.generation);
+        let has_disk = |is_first_run: bool, has_previous_state| !is_first_run && (has_previous_state || !is_complete);
+        let read_own_flag = |state: &mut GenerationState| has_disk(state.is_first_run, state.has_previous_state());
+        let disk_count = usize::from(self.acceptor.update_generation(group.shard, group.generation, read_own_flag)?)
+            + sources.iter().filter(|it| has_disk(it.value.is_first_run, it.value.has_previous_state)).count();
+        (disk_count >= group.quorum_size).then_some(()).ok_or(Rejection::CatchingUp)
+    }
+
     /// Stores `incarnation` on a quorum of other acceptors before any of them uses it to supersede an answer.
     ///
     /// Every later start meets that reservation and picks a higher incarnation, even with an empty disk. Otherwise an
     /// incarnation that reached only one acceptor could supersede its successor after that has become ready.
-    async fn reserve_incarnation(&self, group: &Group, incarnation: Incarnation) -> Result<(), Rejection> {
+    async fn reserve_incarnation(
+        &self,
+        group: &Group,
+        incarnation: Incarnation,
+        absent: Option<usize>,
+    ) -> Result<(), Rejection> {
         if self.acceptor.update_generation(group.shard, group.generation, |state| state.is_reserved)? {
             return Ok(());
         }
@@ -208,7 +284,7 @@ impl Recovery {
             let source = self.send_query(group, acceptor, query).await?;
             self.check_own_incarnation(group, incarnation, &source.value.reservations).map(|()| source)
         };
-        self.call_other_acceptors(group, None, send_reservation, |_| true).await?;
+        self.call_other_acceptors(group, Fallback::AllBut(absent), send_reservation, |_| true).await?;
         self.acceptor.update_generation(group.shard, group.generation, |state| {
             state.is_reserved = state.get_incarnation() == incarnation;
         })
@@ -224,23 +300,29 @@ impl Recovery {
             let source = self.read_votes(group, acceptor, RequiredState::Any, Some(incarnation)).await?;
             self.check_own_incarnation(group, incarnation, &source.incarnations).map(|()| source)
         };
-        self.call_other_acceptors(group, omitted, read_source, |report| report.is_caught_up).await
+        let is_first_run =
+            self.acceptor.update_generation(group.shard, group.generation, |state| state.is_first_run)?;
+        let fallback =
+            if self.has_epochs(group) && !is_first_run { Fallback::Early } else { Fallback::AllBut(omitted) };
+        self.call_other_acceptors(group, fallback, read_source, |report| report.is_caught_up).await
     }
 
-    /// Returns a quorum of other acceptors' answers that pass `is_preferred`, or else those of all that are not lost.
-    /// The acceptor at index `omitted` need not be among those.
+    /// Returns a quorum of other acceptors' answers that pass `is_preferred`, or else those of `fallback`.
     async fn call_other_acceptors<F: Future<Output = Result<Source, Rejection>> + Send>(
         &self,
         group: &Group,
-        omitted: Option<usize>,
+        fallback: Fallback,
         call: impl Fn(PeerId) -> F + Send + Sync,
         is_preferred: fn(&ShardReport) -> bool,
     ) -> Result<Vec<Source>, Rejection> {
         let is_excluded = |&acceptor: &PeerId| acceptor == self.environment.peer_id || self.roster.is_lost(acceptor);
         let (excluded, others): (Vec<PeerId>, Vec<PeerId>) = group.acceptors.iter().copied().partition(is_excluded);
         let resend_period = compute_resend_period(self.roster.get_roster().iterate_servers().count());
-        let round =
-            Round::new(&self.environment, group, call).exclude_acceptors(excluded).with_optional_acceptor(omitted);
+        let round = Round::new(&self.environment, group, call).exclude_acceptors(excluded);
+        let round = match fallback {
+            Fallback::AllBut(omitted) => round.with_optional_acceptor(omitted),
+            Fallback::Early => round.with_early_fallback(),
+        };
         let mut round = round.align_resends(resend_period).await_pending_calls();
         let answers = round.collect_answers(is_preferred, others.len(), BATCH_TIMEOUT);
         run_until_change(answers, self.roster.wait_for_lost_peer(&others)).await

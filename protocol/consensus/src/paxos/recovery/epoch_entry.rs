@@ -80,7 +80,7 @@ impl Recovery {
     }
 
     /// Returns when `shard` has a later generation than in `roster`.
-    async fn wait_for_next_generation(&self, shard: ShardId, roster: &Roster) {
+    pub(super) async fn wait_for_next_generation(&self, shard: ShardId, roster: &Roster) {
         let get_generation = |roster: &Roster| roster.get_shard(shard).map(|row| row.get_generation());
         let mut current = self.roster.get_roster();
         while get_generation(&current) == get_generation(roster) {

@@ -116,7 +116,7 @@ impl Recovery {
             }
             let (old_roster, old_shards) = (self.roster.get_roster(), self.list_surveyed_shards());
             let predecessors = old_roster.roster_shard.get_acceptor_set().acceptors.iter().take(index);
-            let live_count = predecessors.filter(|&&acceptor| !(self.is_suspect)(acceptor)).count();
+            let live_count = predecessors.filter(|&&acceptor| !self.is_suspect(acceptor)).count();
             self.environment.sleep(PLANNER_STAGGER * live_count as u32).await;
             let roster = self.roster.get_roster();
             // An acceptor that is not ready in a new generation asks again.
@@ -185,8 +185,9 @@ impl Recovery {
         servers: &[PeerId],
         timeouts: RangeInclusive<Duration>,
     ) -> Survey<'a> {
-        let lost_servers =
-            Vec::from_iter(roster.iterate_servers().map(|server| server.id).filter(|&id| self.roster.is_lost(id)));
+        let iterate_servers = || roster.iterate_servers().map(|server| server.id);
+        let lost_servers = Vec::from_iter(iterate_servers().filter(|&id| self.roster.is_lost(id)));
+        let absent_servers = Vec::from_iter(iterate_servers().filter(|&id| self.is_absent(id)));
         let read_state = async |&server: &PeerId| {
             let read_status = || self.read_state(shard, server, ReadState::GetStatus);
             Some((server, self.call_while_responsive(server, timeouts.clone(), read_status).await?))
@@ -195,7 +196,7 @@ impl Recovery {
         let mut replies = FuturesUnordered::from_iter(servers.map(read_state));
         let round_trip = self.client.get_newest_group(shard).map(|group| group.round_trip).unwrap_or_default();
         let grace_deadline = self.environment.get_time() + *timeouts.start() + round_trip * 3;
-        let mut survey = Survey { roster, shard, reports: BTreeMap::new(), lost_servers };
+        let mut survey = Survey { roster, shard, reports: BTreeMap::new(), lost_servers, absent_servers };
         while !survey.has_ready_quorum() {
             let is_sufficient = survey.select_participants().is_some();
             let timeout =
@@ -228,7 +229,7 @@ impl Recovery {
         });
         let failure = async {
             environment.sleep(*timeouts.start() + self.client.estimate_round_trip(server) * 3).await;
-            while !(self.is_suspect)(server) {
+            while !self.is_suspect(server) {
                 environment.sleep(LIVENESS_INTERVAL).await;
             }
         };

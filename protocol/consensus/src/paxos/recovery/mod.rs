@@ -18,6 +18,7 @@ use std::collections::BTreeSet;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
+use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::select;
@@ -25,6 +26,7 @@ use meshdrive_core::environment::Environment;
 use meshdrive_core::ids::{Generation, PeerId, ShardId};
 use meshdrive_core::roster::{PeerKind, Roster};
 use meshdrive_roster::RosterStore;
+use parking_lot::Mutex;
 
 use self::epoch_follower::EpochFollower;
 use self::epoch_planning::EpochRequests;
@@ -41,6 +43,9 @@ use crate::paxos::metrics::Metrics;
 use crate::paxos::proposer::Proposer;
 use crate::paxos::reader::LogReader;
 
+/// A cold start omits an absent acceptor only if this many remain.
+const MIN_PARTICIPANT_COUNT: usize = 3;
+
 /// Keeps this server's acceptor ready, and finishes what failed peers have left undecided.
 pub struct Recovery {
     environment: Environment,
@@ -55,8 +60,10 @@ pub struct Recovery {
     shard_queries: Arc<RequestBatcher<ShardQuery>>,
     state_queries: Arc<RequestBatcher<ReadState>>,
     epoch_requests: EpochRequests,
-    /// Tells whether a server has probably failed.
-    is_suspect: Arc<dyn Fn(PeerId) -> bool + Send + Sync>,
+    /// The shards in which this acceptor's last catch-up has found no quorum that is caught up.
+    shards_without_quorum: Mutex<BTreeSet<ShardId>>,
+    /// Returns how long a server has been down, if it has probably failed.
+    find_downtime: Arc<dyn Fn(PeerId) -> Option<Duration> + Send + Sync>,
     /// Whether [`Self::finalize_roster`] has finished.
     is_roster_finalized: AtomicBool,
     /// Has one more reference for each [`ReadinessSuspension`].
@@ -68,14 +75,15 @@ impl Recovery {
         reader: Arc<LogReader>,
         acceptor: Arc<Acceptor>,
         proposer: Arc<Proposer>,
-        is_suspect: Arc<dyn Fn(PeerId) -> bool + Send + Sync>,
+        find_downtime: Arc<dyn Fn(PeerId) -> Option<Duration> + Send + Sync>,
     ) -> Arc<Self> {
         let LogReader { environment, roster, logs, client, history, metrics } = (*reader).clone();
         let shard_queries = create_request_batcher(environment.clone());
         let recovery = Arc::new(Self {
             state_queries: create_request_batcher(environment.clone()),
             epoch_requests: EpochRequests::default(),
-            is_suspect,
+            shards_without_quorum: Mutex::default(),
+            find_downtime,
             environment,
             roster,
             logs,
@@ -132,6 +140,15 @@ impl Recovery {
 
     pub(crate) fn is_server(&self, roster: &Roster) -> bool {
         roster.get_peer(self.environment.peer_id).is_some_and(|peer| peer.kind == PeerKind::Server)
+    }
+
+    fn is_suspect(&self, server: PeerId) -> bool {
+        (self.find_downtime)(server).is_some()
+    }
+
+    /// Returns whether `server` has been down for the repair delay. A cold start then counts it as failed.
+    fn is_absent(&self, server: PeerId) -> bool {
+        (self.find_downtime)(server).is_some_and(|downtime| downtime >= self.roster.get_roster().get_repair_delay())
     }
 
     fn start_generation_tasks(self: &Arc<Self>, shard: ShardId) {

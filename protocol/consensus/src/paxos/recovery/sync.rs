@@ -48,6 +48,16 @@ impl Recovery {
 
     async fn attempt_sync(&self, shard: ShardId, resend_period: Duration, timeout: Duration) -> Result<(), Rejection> {
         self.logs.wait_for_epoch(LogId::Control(shard), timeout).await?;
+        let has_no_quorum = || self.shards_without_quorum.lock().contains(&shard);
+        if has_no_quorum() {
+            // On a slow link, queries that must fail would displace those that begin the epoch.
+            let changes = &self.acceptor.get_shard(shard).generation_changes;
+            _ = self
+                .environment
+                .run_with_timeout(timeout, wait_until(changes, || (!has_no_quorum()).then_some(())))
+                .await;
+            return Err(Rejection::Outdated);
+        }
         let votes = self.collect_shard(&self.client.get_newest_group(shard)?, resend_period, timeout).await?;
         let mut positions: Vec<_> = votes.iter().map(Vote::get_position).collect();
         positions.sort_unstable();

@@ -84,9 +84,10 @@ impl Cluster {
             let environment = self.simulation.start_peer(peer);
             let roster = RosterStore::start(environment.clone(), &self.genesis, derive_grant_seed(peer)).unwrap();
             let heads = HeadStore::start(environment.clone(), roster.clone());
-            let suspects = self.suspects.clone();
-            let is_suspect = move |server| suspects.lock().contains(&server);
-            self.peers.insert(peer, Consensus::start(environment, roster, heads, Arc::new(NoContent), is_suspect));
+            let (suspects, clock) = (self.suspects.clone(), environment.clone());
+            let start_time = clock.get_time();
+            let find_downtime = move |server| suspects.lock().contains(&server).then(|| clock.get_time() - start_time);
+            self.peers.insert(peer, Consensus::start(environment, roster, heads, Arc::new(NoContent), find_downtime));
         }
     }
 

@@ -335,7 +335,7 @@ fn acceptor_with_a_restored_backup_votes_again() {
 }
 
 #[test]
-fn cold_start_omits_an_acceptor_only_after_it_is_declared_lost() {
+fn cold_start_omits_an_acceptor_as_soon_as_it_is_declared_lost() {
     let mut cluster = Cluster::launch(5, 1);
     let servers = cluster.servers.clone();
     cluster.append_version(cluster.laptops[0], 1);
@@ -347,6 +347,58 @@ fn cold_start_omits_an_acceptor_only_after_it_is_declared_lost() {
     cluster.get_peer(ADMIN).reader.roster.declare_lost(&servers[4..]).unwrap();
     cluster.wait_for_catch_up();
     assert_eq!(cluster.append_version(cluster.laptops[0], 2), 2);
+}
+
+/// Restarts all servers but the last, of which the first `wiped_count` have empty disks. Returns when the repair delay ends.
+fn restart_without_last_server(server_count: u32, wiped_count: usize) -> Cluster {
+    let mut cluster = Cluster::launch(server_count, 1);
+    let (servers, roster) = (cluster.servers.clone(), cluster.get_roster());
+    let (&absent_server, other_servers) = servers.split_last().unwrap();
+    cluster.append_version(cluster.laptops[0], 1);
+    cluster.crash_peer(absent_server);
+    cluster.suspects.lock().push(absent_server);
+    servers[..wiped_count].iter().for_each(|&server| cluster.wipe_disk(server));
+    cluster.start_peers(other_servers);
+    cluster.run_for(roster.get_repair_delay() - TIMEOUT);
+    assert!(!other_servers.iter().any(|&server| cluster.is_caught_up(server)));
+    cluster.run_for(TIMEOUT);
+    cluster
+}
+
+#[test]
+fn cold_start_omits_one_acceptor_after_the_repair_delay() {
+    for (server_count, wiped_count) in [(5, 0), (5, 1), (4, 0)] {
+        let mut cluster = restart_without_last_server(server_count, wiped_count);
+        cluster.wait_for_catch_up();
+        assert_eq!(cluster.append_version(cluster.laptops[0], 2), 2);
+
+        let absent_server = cluster.suspects.lock().remove(0);
+        cluster.start_peers(&[absent_server]);
+        cluster.wait_for_catch_up();
+        assert_eq!(cluster.append_version(cluster.laptops[0], 3), 3);
+    }
+}
+
+#[test]
+fn cold_start_waits_for_an_absent_acceptor_without_3_other_disks() {
+    for (server_count, wiped_count) in [(5, 2), (4, 1), (3, 0)] {
+        let cluster = restart_without_last_server(server_count, wiped_count);
+        cluster.run_for(TIMEOUT * 10);
+        let reader = &cluster.get_peer(cluster.laptops[0]).reader;
+        assert!(cluster.block_on(reader.read_latest(LogId::File(FILE), TIMEOUT)).is_err());
+    }
+}
+
+#[test]
+fn certificate_is_invalid_on_another_branch_of_the_roster() {
+    let cluster = Cluster::launch(5, 1);
+    cluster.append_version(cluster.laptops[0], 1);
+    let reader = &cluster.get_peer(cluster.laptops[0]).reader;
+    let (head, signer) = (reader.logs.get_head(LogId::File(FILE)).unwrap(), &*reader.environment.signer);
+    let mut roster = (*cluster.get_roster()).clone();
+    assert!(head.verify(&roster, signer).is_ok());
+    roster.record_ids[head.roster_version as usize - 1] ^= 1;
+    assert!(head.verify(&roster, signer).is_err());
 }
 
 #[test]

@@ -228,7 +228,7 @@ impl RosterStore {
     }
 
     pub(super) fn get_position_at(&self, version: RosterVersion) -> RosterPosition {
-        let record_id = self.get_roster().record_ids.get(version.saturating_sub(1) as usize).copied();
+        let record_id = self.get_roster().get_record_id(version);
         RosterPosition { version, record_id: record_id.unwrap_or(0) }
     }
 }

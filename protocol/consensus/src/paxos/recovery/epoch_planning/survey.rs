@@ -8,6 +8,7 @@ use meshdrive_roster::ACCEPTOR_COUNT;
 
 use crate::heads::list_active_acceptors;
 use crate::paxos::messages::epochs::{GenerationReport, StateReport};
+use crate::paxos::recovery::MIN_PARTICIPANT_COUNT;
 
 /// The reports about one shard.
 pub struct Survey<'a> {
@@ -16,6 +17,12 @@ pub struct Survey<'a> {
     pub reports: BTreeMap<PeerId, StateReport>,
     /// The servers that an admin has declared lost.
     pub lost_servers: Vec<PeerId>,
+    /// The servers that have been down for the repair delay.
+    pub absent_servers: Vec<PeerId>,
+}
+
+fn has_state(report: &StateReport) -> bool {
+    report.has_state || report.state_epoch.is_none()
 }
 
 fn is_ready(report: &GenerationReport) -> bool {
@@ -50,7 +57,7 @@ impl Survey<'_> {
             self.reports.iter().partition(|(server, _)| acceptors.contains(server));
         let is_covered = (row.complete_generation..=row.get_generation()).all(|generation| self.covers(generation));
         // A shard whose acceptors have all lost their disks must not start again as empty.
-        let has_state = participants.iter().any(|(_, report)| report.has_state || report.state_epoch.is_none());
+        let has_state = participants.iter().any(|(_, report)| has_state(report));
         (is_covered && has_state && self.is_stalled()).then_some(())?;
         // A server that was not restored hands back the saves that the acceptors have lost.
         for (server, report) in others {
@@ -112,10 +119,19 @@ impl Survey<'_> {
         let missing = Vec::from_iter(set.acceptors.iter().filter(|acceptor| !self.reports.contains_key(acceptor)));
         let are_missing_dispensable = match missing[..] {
             [&acceptor] if self.has_never_started(acceptor, generation) => true,
+            [acceptor] if self.absent_servers.contains(acceptor) && self.can_omit_one(generation) => true,
             _ => missing.iter().all(|acceptor| self.lost_servers.contains(acceptor)),
         };
         has_complete_quorum
             || are_missing_dispensable && set.has_quorum(|acceptor| self.reports.contains_key(&acceptor))
+    }
+
+    /// Returns whether enough acceptors of `generation` remain without an absent one, and a quorum of their disks.
+    fn can_omit_one(&self, generation: Generation) -> bool {
+        let set = self.get_set(generation);
+        let has_disks = generation > self.get_row().complete_generation
+            || set.has_quorum(|acceptor| self.reports.get(&acceptor).is_some_and(has_state));
+        set.acceptors.len() > MIN_PARTICIPANT_COUNT && has_disks
     }
 
     /// Returns whether `acceptor`, the only one of `generation` that has not answered, has never voted in it.

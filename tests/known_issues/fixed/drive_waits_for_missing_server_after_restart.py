@@ -1,7 +1,7 @@
-"""After all servers restart with one missing, the whole drive waits if that server is an acceptor of the root's shard.
+"""After all servers restart with one missing, the drive goes on without that server when the repair delay ends.
 
 Trigger: all 8 servers are killed and 7 start again. Each of 4 servers is the missing one in turn.
-Expected: each time, a file in at least one of 16 directories is readable within 15 s. With --control all 8 start.
+Expected: each time, a file in each of 16 directories is readable, with a repair delay of 5 s. With --control all 8 start.
 """
 
 from concurrent.futures import ThreadPoolExecutor
@@ -27,8 +27,9 @@ def check_case(drive):
             server.kill_process()
             if IS_CONTROL or server is not missing_server:
                 server.start_process()
-        if not holds_within(lambda: any(response.is_success for response in read_files()), 15):
-            return False, f"without {missing_server.name}, none of {len(PATHS)} files is readable: {read_files()[0]}"
+        if not holds_within(lambda: all(response.is_success for response in read_files()), 90):
+            failures = [response for response in read_files() if not response.is_success]
+            return False, f"without {missing_server.name}, {len(failures)} files are unreadable: {failures[:1]}"
         if not IS_CONTROL:
             missing_server.start_process()
         for server in drive.servers:
@@ -36,4 +37,4 @@ def check_case(drive):
     return True, "files were readable after each restart"
 
 
-run_case(check_case, specs=build_server_specs(perth=3, kiruna=3, calama=2))
+run_case(check_case, 600, specs=build_server_specs(perth=3, kiruna=3, calama=2), fleet_settings='repair_delay = "5s"')

@@ -1,7 +1,7 @@
-"""Saves stop while the only server of a second site is down.
+"""Saves go on at one site when the only server of the second has been down for the repair delay.
 
 Trigger: a drive has 5 servers at one site and 1 at another, and that one is killed.
-Expected: a save succeeds within 30 s. With --control a server of the first site is killed.
+Expected: a save succeeds, with a repair delay of 5 s. With --control a server of the first site is killed.
 """
 
 import os
@@ -18,7 +18,7 @@ def check_case(drive):
         responses.append(writer.put_file(f"job/f{len(responses)}", os.urandom(100_000)))
         return responses[-1].is_success
 
-    return holds_within(save_file, 30), f"the last of {len(responses)} saves: {responses[-1]}"
+    return holds_within(save_file, 90), f"the last of {len(responses)} saves: {responses[-1]}"
 
 
-run_case(check_case, specs=build_server_specs(perth=5, kiruna=1))
+run_case(check_case, specs=build_server_specs(perth=5, kiruna=1), fleet_settings='repair_delay = "5s"')
