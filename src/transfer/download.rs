@@ -192,7 +192,7 @@ impl Downloader<'_> {
         match compare_versions(drive, VersionRef { file_id, etag }, Some(info.into()), self.options.timeout).await {
             // The peer is restarting or its link is congested, so a retry can still avoid a needless copy.
             Err(error) if is_outage(&error) && (needs_quorum || !is_cut_off().await) => Err(error.into()),
-            result => Ok(result.is_ok_and(|order| order != VersionOrder::Undone)),
+            result => Ok(result.is_ok_and(|order| !matches!(order, VersionOrder::Undone | VersionOrder::SavedAgain))),
         }
     }
 

@@ -6,10 +6,10 @@ use std::num::NonZero;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
-use meshdrive_sim::{Rule, Statistics, Violation, is_restore_schedule, run_schedule};
+use meshdrive_sim::{Rule, Statistics, Violation, is_resave_schedule, is_restore_schedule, run_schedule};
 use parking_lot::Mutex;
 
-/// Two seeds in this many run twice, to verify determinism. One of them restores servers.
+/// Three seeds in this many run twice, to verify determinism: one of each kind of schedule.
 const DETERMINISM_INTERVAL: u64 = 64;
 /// Begins the line that reports a failed schedule.
 pub const FAILURE_PREFIX: &str = "FAILED seed ";
@@ -38,6 +38,9 @@ pub struct CampaignOptions {
     /// Skips the seeds that do not restore most servers from backups.
     #[arg(long)]
     pub only_restores: bool,
+    /// Skips the seeds that do not check the repetition of undone saves and revocations.
+    #[arg(long, conflicts_with = "only_restores")]
+    pub only_resaves: bool,
 }
 
 #[derive(Default)]
@@ -71,6 +74,7 @@ pub fn run_campaign(options: &CampaignOptions) -> anyhow::Result<bool> {
         for _ in 0..thread_count.get() {
             let seeds =
                 std::iter::from_fn(take_seed).filter(|&seed| !options.only_restores || is_restore_schedule(seed));
+            let seeds = seeds.filter(|&seed| !options.only_resaves || is_resave_schedule(seed));
             scope.spawn(|| seeds.for_each(|seed| run_seed(seed, &totals)));
         }
     });
@@ -88,7 +92,7 @@ pub fn run_campaign(options: &CampaignOptions) -> anyhow::Result<bool> {
 fn run_seed(seed: u64, totals: &Mutex<Totals>) {
     CURRENT_SEED.set(Some(seed));
     let mut report = run_schedule(seed);
-    if (seed + 1) % DETERMINISM_INTERVAL <= 1 && run_schedule(seed) != report {
+    if (seed + 1) % DETERMINISM_INTERVAL <= 2 && run_schedule(seed) != report {
         report.violation.get_or_insert(Violation::new(Rule::Determinism, "a second run of the seed differs"));
     }
     let mut totals = totals.lock();

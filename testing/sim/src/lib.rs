@@ -15,6 +15,7 @@ mod packs;
 mod plan;
 mod profile;
 mod random;
+mod resaves;
 mod restores;
 #[cfg(test)]
 mod scenarios;
@@ -36,6 +37,8 @@ use crate::workload::Administrator;
 
 /// One seed in this many selects a schedule of `restores`.
 const RESTORE_SCHEDULE_INTERVAL: u64 = 16;
+/// One seed in this many selects a schedule of `resaves`.
+const RESAVE_SCHEDULE_INTERVAL: u64 = 64;
 
 /// The services of one run of one peer.
 struct Services {
@@ -67,6 +70,11 @@ pub fn is_restore_schedule(seed: u64) -> bool {
     seed % RESTORE_SCHEDULE_INTERVAL == RESTORE_SCHEDULE_INTERVAL - 1
 }
 
+/// Returns whether `seed` selects a schedule in which peers repeat what a restore has undone.
+pub fn is_resave_schedule(seed: u64) -> bool {
+    seed % RESAVE_SCHEDULE_INTERVAL == 1
+}
+
 /// Returns the checker and the hash of the trace.
 fn run_fault_schedule(simulation: &Simulation) -> (Arc<Checker>, u64) {
     let cluster = Cluster::start(simulation.get_world(), Plan::generate(simulation));
@@ -90,6 +98,13 @@ fn run_restore_schedule(simulation: &Simulation) -> (Arc<Checker>, u64) {
     (cluster.checker.clone(), simulation.get_event_count())
 }
 
+/// Like [`run_restore_schedule`].
+fn run_resave_schedule(simulation: &Simulation) -> (Arc<Checker>, u64) {
+    let (cluster, history) = Cluster::start_for_restores(simulation.get_world(), resaves::generate_plan(simulation));
+    run_until_violation(simulation, &cluster.checker, resaves::run_phases(&cluster, &history));
+    (cluster.checker.clone(), simulation.get_event_count())
+}
+
 fn run_until_violation(simulation: &Simulation, checker: &Checker, phases: impl Future<Output = CheckResult>) {
     let phases = phases.map(|result| checker.check(|_| result));
     simulation.block_on(select(Box::pin(phases), Box::pin(checker.wait_for_violation())));
@@ -100,6 +115,7 @@ pub fn run_schedule(seed: u64) -> Report {
     let simulation = Simulation::new(seed);
     let (checker, trace_hash) = match is_restore_schedule(seed) {
         true => run_restore_schedule(&simulation),
+        false if is_resave_schedule(seed) => run_resave_schedule(&simulation),
         false => run_fault_schedule(&simulation),
     };
     checker.add_count("messages", simulation.get_message_count());

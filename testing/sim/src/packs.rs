@@ -55,6 +55,13 @@ impl SimulatedPacks {
         });
     }
 
+    /// Makes everything durable, as an operating system does within seconds.
+    pub fn write_back(&self) {
+        for file in self.0.lock().image.0.values_mut() {
+            (file.unsynced_ranges, file.is_name_synced) = (Vec::new(), true);
+        }
+    }
+
     pub fn create_snapshot(&self) -> PackImage {
         self.0.lock().image.clone()
     }

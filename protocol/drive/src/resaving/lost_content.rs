@@ -1,7 +1,7 @@
 //! Gives the servers the content of versions that have outlasted a restore without it.
 //!
 //! A server that was not restored hands its records back, but need not be a holder. So in each new epoch, a peer checks
-//! that the holders still have the newest versions which it has cached or pinned.
+//! that the holders still have the versions which it has read, saved or pinned.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -15,6 +15,7 @@ use meshdrive_core::environment::{Senders, Table};
 use meshdrive_core::epoch::EpochId;
 use meshdrive_core::ids::{FileKey, PeerId, ShardId};
 use meshdrive_core::interface::DriveResult;
+use meshdrive_core::record::Record;
 
 use super::{Resaver, STEP_TIMEOUT};
 
@@ -48,11 +49,11 @@ impl Resaver {
         }
     }
 
-    /// Returns whether the servers now have each newest version of `shard` that this peer has.
+    /// Returns whether the servers now have each version of `shard` that this peer can read.
     async fn check_shard(&self, shard: ShardId) -> bool {
         let (mut page, mut is_complete) = (self.heads.list_shard(shard, None, PAGE_LENGTH), true);
         while let Some(last_log) = page.last().map(|head| head.log) {
-            let entries = page.iter().filter_map(|head| Some((head.get_file_key()?, head.entry.clone()?)));
+            let entries = page.iter().flat_map(|head| self.list_readable_entries(head));
             let cached_entries = Vec::from_iter(entries.filter(|(file_key, entry)| {
                 entry.content.as_ref().is_some_and(|content| {
                     self.store.contains(content.root.id)
@@ -69,6 +70,17 @@ impl Resaver {
             page = self.heads.list_shard(shard, Some(last_log), PAGE_LENGTH);
         }
         is_complete
+    }
+
+    /// Returns the versions of the log of `head` that reads on this peer may get, now or once its intent is settled.
+    fn list_readable_entries(&self, head: &Record) -> Vec<(FileKey, Entry)> {
+        let Some(file_key) = head.get_file_key() else { return Vec::new() };
+        let mut entries = self.metadata_reader.list_held_entries(file_key);
+        entries.extend(head.entry.iter().chain(head.get_intent().map(|intent| &intent.entry)).cloned());
+        entries.sort_by_key(|entry| entry.version);
+        entries.dedup_by_key(|entry| entry.version);
+        entries.retain(|entry| entry.version > head.get_expired_version());
+        entries.into_iter().map(|entry| (file_key, entry)).collect()
     }
 
     /// Returns those of `entries` of which the named holders do not confirm every stripe. It asks one after another.

@@ -205,6 +205,9 @@ impl Resaver {
             is_done(target)
                 || *is_undone && target.base.as_ref().is_none_or(|base| is_ancestor(base, &original.version))
         };
+        if !files.iter().all(is_replaceable) && self.have_same_bytes(&files).await {
+            return Ok(());
+        }
         if files.iter().all(is_done) || is_whole && files.iter().all(is_replaceable) {
             return self.write_targets(files.into_iter().filter(|target| !is_done(target)).collect()).await;
         }
@@ -224,6 +227,30 @@ impl Resaver {
             }
         }
         Err(DriveError::PathConflict(format!("the first {MAX_COPY_NUMBER} names for a conflict copy are taken")))
+    }
+
+    /// Returns whether a client has saved the content of each of `targets` there again.
+    async fn have_same_bytes(&self, targets: &[Target<'_>]) -> bool {
+        let hash_content = async |version: &FileVersion| {
+            let mut hasher = blake3::Hasher::new();
+            if let Some(content) = OpenContent::open(&self.block_service, version, Priority::Bulk, STEP_TIMEOUT) {
+                let mut chunks = stream_plaintext(content.tree, 0..version.manifest.size, content.download);
+                while let Some(chunk) = chunks.next().await {
+                    hasher.update(&chunk.ok()?);
+                }
+            }
+            Some(hasher.finalize())
+        };
+        for Target { part: Part { original: Original { version, .. }, .. }, base, .. } in targets {
+            let describe = |version: &FileVersion| (version.is_file(), version.manifest.size, version.manifest.is_symlink);
+            let Some(base) = base.as_ref().filter(|base| !base.is_damaged && describe(base) == describe(version)) else {
+                return false;
+            };
+            if hash_content(version).await.zip(hash_content(base).await).is_none_or(|(first, second)| first != second) {
+                return false;
+            }
+        }
+        true
     }
 
     fn describe_conflict(&self, original: &Original, current: Option<&FileVersion>) -> Box<Conflict> {

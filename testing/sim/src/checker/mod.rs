@@ -95,6 +95,14 @@ pub enum Rule {
     EpochsHaveOneHistory,
     /// A head that a peer drops is in the history, or is handed over as undone.
     UndoneHeadsAreHandedOver,
+    /// An undone save that a laptop has saved or read returns, as its file or a conflict copy, or a descendant does.
+    UndoneSavesReturn,
+    /// It becomes one conflict copy, however many peers hold it.
+    UndoneSavesReturnOnce,
+    /// It replaces only a version that it descends from.
+    OnlyAncestorsAreReplaced,
+    /// An undone removal or purge is repeated, and no undone save returns against it.
+    UndoneRevocationsReturn,
     /// Until a quorum has been rolled back, no head counts as undone.
     OnlyRestoresUndoRecords,
     /// A seed gives the same run each time.
