@@ -21,7 +21,7 @@ use crate::sync::registry::open_registered_store;
 use crate::sync::report::Notice;
 use crate::sync::root_arguments::{create_roots, parse_exclusion};
 use crate::sync::roots::Roots;
-use crate::sync::store::{Answer, compute_sync_id, get_state_directory, send_answer};
+use crate::sync::store::{Answer, compute_sync_id, select_state_directory, send_answer};
 use crate::terminal::{initialize_logging, print_diagnostic};
 use crate::transfer::batch::BatchOptions;
 use crate::transfer::secrets::Secrets;
@@ -134,7 +134,7 @@ async fn run_engines(session: &Session, roots: &Roots, arguments: SyncArguments)
             _ = &mut stdin_end, if stop_on_stdin_close => return Ok(()),
             Some(_) = OptionFuture::from(signals.as_mut().map(ShutdownSignals::receive_signal)) => return Ok(()),
         };
-        let state_directory = get_state_directory(&compute_sync_id(&history_id, roots))?;
+        let state_directory = select_state_directory(&peer.drive_id, &history_id, roots)?;
         let Some(store) = open_registered_store(&state_directory, &peer.drive_id, roots)? else {
             let answer = answer.with_context(|| AlreadyRunning(roots.local.clone()))?;
             print_diagnostic("note: the running process gets this answer");
@@ -155,6 +155,6 @@ async fn run_engines(session: &Session, roots: &Roots, arguments: SyncArguments)
         if !engine.is_outdated {
             return if once { engine.report_pass(format) } else { Ok(()) };
         }
-        print_diagnostic("note: the drive was recovered, so both sides are merged as in a first run");
+        print_diagnostic("note: the drive was recovered, so all files are compared again");
     }
 }

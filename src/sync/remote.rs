@@ -22,7 +22,7 @@ pub enum RemoteEvent {
     /// No later version will be missed, but earlier ones may have been.
     Subscribed,
     Interrupted(DriveError),
-    /// The drive has another history than the records describe.
+    /// The drive has been recovered, or replaced by another.
     Recovered,
     Version(Box<VersionInfo>),
     /// The lease of this file may have been acquired or released.

@@ -42,6 +42,7 @@ const SCHEMA: &str = "
 /// Above the number of statements in this file.
 const STATEMENT_CACHE_CAPACITY: usize = 32;
 pub const PROCESS_LOCK_NAME: &str = "process.lock";
+const SYNC_ID_LENGTH: usize = 24;
 const ANSWER_FILE_NAME: &str = "answer";
 const TEMPORARY_DIRECTORY_NAME: &str = "temporary";
 
@@ -92,11 +93,23 @@ pub struct Store {
 pub fn compute_sync_id(history_id: &str, roots: &Roots) -> String {
     let remote_path = roots.remote.fold();
     let fields = [history_id.as_bytes(), remote_path.as_bytes(), roots.local.as_os_str().as_encoded_bytes()];
-    format!("{:.24}", blake3::hash(&fields.join(&0)).to_hex())
+    format!("{:.SYNC_ID_LENGTH$}", blake3::hash(&fields.join(&0)).to_hex())
 }
 
-pub fn get_state_directory(sync_id: &str) -> Result<PathBuf> {
-    Ok(get_user_directory()?.join("sync").join(sync_id))
+/// Returns the directory of the records for `roots`. It stays the same from its first use by this release.
+///
+/// Earlier releases began new records after each recovery, since their etags could not show what it had undone.
+pub fn select_state_directory(drive_id: &str, history_id: &str, roots: &Roots) -> Result<PathBuf> {
+    let directory = get_user_directory()?.join("sync");
+    let selection_path = directory.join(format!("{}.selected", compute_sync_id(drive_id, roots)));
+    let is_valid = |id: &String| id.len() == SYNC_ID_LENGTH && id.bytes().all(|byte| byte.is_ascii_hexdigit());
+    if let Some(sync_id) = fs::read_to_string(&selection_path).ok().filter(is_valid) {
+        return Ok(directory.join(sync_id));
+    }
+    let sync_id = compute_sync_id(history_id, roots);
+    // Without the file, the next recovery only begins new records.
+    fs::create_dir_all(&directory).and_then(|()| fs::write(&selection_path, &sync_id)).ok();
+    Ok(directory.join(sync_id))
 }
 
 /// Passes `answer` to the process that has the store in `directory` open.

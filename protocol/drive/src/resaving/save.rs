@@ -242,8 +242,10 @@ impl Resaver {
             Some(hasher.finalize())
         };
         for Target { part: Part { original: Original { version, .. }, .. }, base, .. } in targets {
-            let describe = |version: &FileVersion| (version.is_file(), version.manifest.size, version.manifest.is_symlink);
-            let Some(base) = base.as_ref().filter(|base| !base.is_damaged && describe(base) == describe(version)) else {
+            let describe =
+                |version: &FileVersion| (version.is_file(), version.manifest.size, version.manifest.is_symlink);
+            let Some(base) = base.as_ref().filter(|base| !base.is_damaged && describe(base) == describe(version))
+            else {
                 return false;
             };
             if hash_content(version).await.zip(hash_content(base).await).is_none_or(|(first, second)| first != second) {
