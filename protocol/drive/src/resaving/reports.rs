@@ -40,6 +40,10 @@ impl Resaver {
         if status != VersionStatus::Undone {
             return Ok(status);
         }
+        // Until then, this peer may not have noticed that it holds the version.
+        let shard = self.roster.get_roster().get_directory_shard(version.file_id.get_directory());
+        let verification = self.environment.run_with_timeout(timeout, self.heads.wait_until_verified(shard)).await;
+        verification.map_err(|_| DriveError::CatchingUp("this peer is still comparing its records".to_owned()))?;
         loop {
             let progress = self.progress.notified();
             if !is_pending() || self.environment.run_with_timeout(timeout, progress).await.is_err() {
