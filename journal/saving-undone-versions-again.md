@@ -43,8 +43,21 @@ The author saves at once. Other holders wait until they have seen no marker for 
 - A holder forgets the retention states of an undone log. Otherwise a tree that an undone version 9 had named would not count as the newest at version 4, and be collected.
 - The stored objects get the retention of a pin. Until then the holder releases nothing of that file.
 
+## What testing found
+
+| Finding | Change |
+| --- | --- |
+| Simulated: a server that was not restored handed back a record whose holders were. The save was not undone, yet only a laptop had its content. | In each new epoch, a peer has the holders confirm what it has cached, and uploads the rest. The first version checked only heads' entries, and missed intents and read versions. |
+| Simulated: a laptop that had left before a purge knew nothing of it, and an admin's peer need not be online. | Each pass first asks a server for undone branches. |
+| Model-run, with real processes: `sync` and its peer both saved each of 8 files again. The peer had answered "undone" before it had looked up its own head. | The answer waits for the peer's lookups, and then for its save. |
+| After `recover`, `sync` began new records and so made copies of its own. | It keeps its records. `get` and `put` still forget theirs, since `history_id` is documented to change. A peer also makes no copy of bytes that the file has again. |
+| Wrong guess: 42 of the first 188 schedules "lost" a save. | Every stop of a simulated peer lost its unsynced cache. The schedule now writes a laptop's packs back after each call. A real power loss within seconds of a save does lose that copy. |
+
+The schedules (`meshdrive-sim run --only-resaves`) judge ancestry by content alone. They exempt one case, which remains open as a lost file: a server hands back a newer version whose content no peer has,
+while a laptop holds an older one.
+
 ## Cost
 
 Nothing before a drive's first cold start. From then on a manifest grows by 13 bytes, and by about 20 for each earlier epoch in which its file was saved, up to 6. An etag grows by 17
 characters. `get` and `sync` no longer look up a replaced file's version, unless its epoch differs; their own peer then answers without a message. Saving a file again costs its
-upload, about 6 quorum reads and a no-op. `log` shows the member whose peer did so.
+upload, about 6 quorum reads and a no-op. Each cold start costs a peer about 70 bytes for each cached file, to have it confirmed. These figures are computed from the encodings, not measured. `log` shows the member whose peer did so.
