@@ -18,8 +18,7 @@ The simulator got schedules with repeated restores first. All figures are from v
 
 A cold start of 256 shards takes 11 round trips, where it took under 6. That includes the renewal for fast commits, which was a later step.
 
-Each rule has a mutation that these schedules detect, but for three checks, whose removal 375 to 500 schedules did not detect: the source's epoch in a pull, the participants'
-boot IDs in a merge, and setting aside the state of a discarded roster branch. Those rest on reasoning.
+Each rule has a mutation that seeds below 12,000 detect. One check has none: 500 schedules passed without the source's epoch in a pull.
 
 ## Options
 
@@ -50,6 +49,7 @@ The first guess was that the epoch ID alone identifies a history. The fifth row 
 ## Cost
 
 - Every cold start needs the roster's acceptors. A missing one of those delays all shards, not only its own.
+- Restored servers do not know a peer that joined after their backup. Their first epoch forks the roster, which that peer could hand back at any time before.
 - A cold start adds a roster record, and a generation to each shard in it.
 - After a cold start, reads wait until the peer has looked up its heads of that shard.
 - A paused peer answers `local` reads from the undone history until it hears from a server. That is inherent: until then it receives
