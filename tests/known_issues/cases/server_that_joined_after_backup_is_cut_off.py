@@ -37,7 +37,7 @@ def check_case(drive):
 
     def is_ready_or_informed():
         status = new_server.get_status()
-        return status["ready"] or any("join" in problem.get("remedy", "") for problem in status["problems"])
+        return status["ready"] or any("join again" in problem.get("remedy", "") for problem in status["problems"])
 
     return wait_until(is_ready_or_informed, 30), f"its problems: {new_server.list_problem_codes()}"
 
