@@ -21,9 +21,10 @@ Idempotency keys and the wall clock are not seeded, but every failure so far has
 | --- | --- | --- |
 | The rules of fd01d72 | 178 of 1,000: 176 lost an edit, 2 were refused | 304 of 7,619 (4.0%), up to each first violation |
 | [Evidence and lineage](mount-evidence.md), first version | 3 of 600, and after one fix 7 of 2,000 | 864 of 15,995 (5.4%) |
+| The same, final | 0 of 5,000, with 3,955 outages | 2,268 of 39,941 (5.7%) |
 
 The generator gained `mv job old; cp -r ~/job job` after the first row. Half of the documents are opaque, and their users often read two versions, so these
-shares are far above an office's.
+shares are far above an office's. In the last run, 2,021 of 28,165 other saves replaced an edit that the user had read, which the invariant allows.
 
 ## What went wrong
 

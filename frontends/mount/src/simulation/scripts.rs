@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use meshdrive_clientsim::{Call, Client, run_office};
+use tokio::time::Instant;
 
 use super::SimulatedMount;
 
@@ -30,24 +31,31 @@ fn parse_call(command: &str) -> Call {
 
 /// Runs each command of each step as a new program, which must succeed. Returns each file as `path: lines`.
 fn run_steps(steps: impl IntoIterator<Item = (usize, impl AsRef<str>)>) -> Vec<String> {
+    run_timed_steps(steps).0
+}
+
+/// As [`run_steps`], and returns the virtual time that the last command has taken.
+fn run_timed_steps(steps: impl IntoIterator<Item = (usize, impl AsRef<str>)>) -> (Vec<String>, Duration) {
     run_office(0, async |office| {
         let mut mounts = [
             SimulatedMount::start(office.peers[0].clone()).await,
             SimulatedMount::start(office.peers[1].clone()).await,
         ];
-        let mut program = 0;
+        let (mut program, mut duration) = (0, Duration::ZERO);
         for (user, script) in steps {
             for command in script.as_ref().split(';') {
                 program += 1;
+                let start_time = Instant::now();
                 let result = mounts[user].execute_call(program, &parse_call(command)).await;
                 assert!(result.is_ok(), "user {user}: {command}: {result:?}");
+                duration = start_time.elapsed();
             }
             tokio::time::sleep(Duration::from_secs(2)).await;
         }
         let describe_file = |(path, content): (_, Vec<u8>)| {
             format!("{path}: {}", String::from_utf8_lossy(&content).trim().replace('\n', " "))
         };
-        office.read_files().await.unwrap().into_iter().map(describe_file).collect()
+        (office.read_files().await.unwrap().into_iter().map(describe_file).collect(), duration)
     })
 }
 
@@ -165,4 +173,21 @@ fn directory_that_is_created_again_is_judged_by_the_last_rename_above_it() {
     let replacement = "mv job old; mkdir job; mkdir job/day; put job/day/plan one ana";
     let files = run_steps([(ANA, first_step), (BEN, "add job/day/plan ben"), (ANA, replacement)]);
     assert_eq!(list_copies(&files), ["one ben"]);
+}
+
+#[test]
+fn rename_of_a_directory_saves_its_conflict_copies_concurrently() {
+    let durations = [1, 40].map(|file_count| {
+        let repeat = |command: &str| {
+            Vec::from_iter((0..file_count).map(|index| command.replace('N', &index.to_string()))).join(";")
+        };
+        let (files, duration) = run_timed_steps([
+            (ANA, format!("mkdir job; {}", repeat("put job/N first"))),
+            (BEN, repeat("put job/N second")),
+            (ANA, format!("mkdir new; {}; {}; rmdir job; mv new job", repeat("put new/N third"), repeat("rm job/N"))),
+        ]);
+        assert_eq!(list_copies(&files).len(), file_count);
+        duration
+    });
+    assert!(durations[1] < 2 * durations[0], "{durations:?}");
 }
