@@ -38,6 +38,11 @@ pub struct DiskContents {
     pub(crate) children: BTreeMap<String, Vec<Object>>,
 }
 
+/// Returns the key of the version with `etag` in [`DiskContents`]. It lacks the history epoch, which is in the sealed manifest.
+pub(crate) fn remove_epoch(etag: &str) -> String {
+    etag.match_indices('-').nth(1).map_or(etag.to_owned(), |(index, _)| format!("{}\"", &etag[..index]))
+}
+
 fn format_id(id: ObjectId) -> String {
     blake3::Hash::from_bytes(id.0).to_string()
 }

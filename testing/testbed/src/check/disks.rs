@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use super::index::Index;
 use super::{Rule, Violations};
+use crate::inspection::remove_epoch;
 
 /// Until a server commits its next batch, it has a decided record on its disk only as a vote.
 const RECORD_DELAY: Duration = Duration::from_secs(10);
@@ -21,8 +22,10 @@ pub(super) fn check_disks(index: &Index<'_>, violations: &mut Violations) {
             let observations = version.observations.iter().filter(|seen| seen.call.end < check.start);
             let (etag, call) = observations.filter_map(|seen| Some((seen.etag?, seen.call))).next()?;
             let is_record_due = call.end + RECORD_DELAY < check.start;
-            let shortfall =
-                shortfalls.get(etag).copied().unwrap_or(is_record_due.then_some("no disk has its record"))?;
+            let shortfall = shortfalls
+                .get(&*remove_epoch(etag))
+                .copied()
+                .unwrap_or(is_record_due.then_some("no disk has its record"))?;
             Some((format!("{path} version {number}: {shortfall}"), call))
         });
         if let Some((example, call)) = failures.next() {

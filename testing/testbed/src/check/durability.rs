@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use super::index::{FileLog, FileState, Index, WriteLog};
 use super::{Requirements, Rule, Violations};
+use crate::inspection::remove_epoch;
 use crate::record::{Call, ReadMode, ReadPart, Reply, Request};
 
 pub(crate) const REPLICA_COUNT: usize = 3;
@@ -29,7 +30,7 @@ pub(super) fn check_replicas(index: &Index<'_>, log: &WriteLog<'_>, violations: 
         let senders =
             log.iter_unrefused_attempts().filter(|attempt| attempt.start <= call.end).map(|attempt| &attempt.peer);
         for version in versions.iter().filter(|version| !version.deleted) {
-            let stored_writer = index.writers.get(version.etag.as_str());
+            let stored_writer = index.writers.get(&*remove_epoch(&version.etag));
             let mut writers = senders.clone().filter(|sender| stored_writer.is_none_or(|writer| writer == sender));
             if !writers.any(|writer| is_redundant(index, &version.replicas, writer)) {
                 let message = format!(

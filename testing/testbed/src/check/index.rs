@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use crate::client::Version;
 use crate::content::{Content, WriteId};
+use crate::inspection::remove_epoch;
 use crate::record::{
     Call, ConflictCopy, DiskCheck, Entry, EventStream, Fault, Location, ReadPart, Reply, Request, Timestamp, Write,
     WritePart,
@@ -227,7 +228,9 @@ impl<'a> Index<'a> {
             if let Some(Call { peer, reply: Reply::Versions(versions), .. }) = log.find_success()
                 && log.attempts.iter().all(|attempt| attempt.peer == *peer)
             {
-                names.extend(versions.iter().filter_map(|version| Some((*peer_ids.get(&version.etag)?, peer))));
+                names.extend(
+                    versions.iter().filter_map(|version| Some((*peer_ids.get(&remove_epoch(&version.etag))?, peer))),
+                );
             }
         }
         self.writers = peer_ids.iter().filter_map(|(etag, id)| Some((etag.as_str(), *names.get(id)?))).collect();

@@ -2,6 +2,7 @@
 
 use super::index::{FileLog, Index};
 use super::{Rule, Violations};
+use crate::inspection::remove_epoch;
 use crate::record::{Call, ReadMode, Reply, Request};
 
 struct Removal<'a> {
@@ -47,7 +48,7 @@ fn check_file(index: &Index<'_>, removal: &Removal<'_>, path: &str, file: &FileL
         }
         // A write that a removed peer began may still be saved by a retry through a remaining peer.
         let attempts = Vec::from_iter(write.into_iter().flat_map(|log| log.iter_unrefused_attempts()));
-        let stored_writer = version.find_field(|seen| index.writers.get(seen.etag?));
+        let stored_writer = version.find_field(|seen| index.writers.get(&*remove_epoch(seen.etag?)));
         if stored_writer.is_some_and(|(writer, _)| removal.peers.contains(writer))
             || (!attempts.is_empty() && attempts.iter().all(is_removed))
         {
