@@ -32,6 +32,7 @@ ID: keys that followed moved directories, erased bases, a fallback for format 3,
 ## Costs
 
 - A user who generates a file again without reading a colleague's version leaves a copy, also of a text. That has the calls of the commonest stale save.
+- Archiving a directory and reusing its name leaves a copy of each colleague's edit that the user has not read, since the archive may be deleted next. After a read, only bytes that undo the edit do.
 - The first replacement of a colleague's file that the user has never had reads its history, and once that of each directory above it.
 - The rename of a directory takes a lookup of its destination and at least one listing more. If it displaces a directory, each file with the same name is judged, 64 at a time and before the lock
   that blocks other changes. With 40 conflict copies at 60 ms, another write in the same directory waited 3.0 s.

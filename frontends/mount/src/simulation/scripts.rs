@@ -191,3 +191,16 @@ fn rename_of_a_directory_saves_its_conflict_copies_concurrently() {
     });
     assert!(durations[1] < 2 * durations[0], "{durations:?}");
 }
+
+#[test]
+fn directory_that_was_read_and_archived_gets_a_copy_only_for_a_stale_file() {
+    for (lines, expected_count) in [("new", 0), ("one+two three+four", 1)] {
+        let archiving = format!("cat job/plan; mv job archive; mkdir job; put job/plan {lines}");
+        let files = run_steps([
+            (ANA, "mkdir job; put job/plan one+two three+four"),
+            (BEN, "add job/plan ben"),
+            (ANA, &archiving),
+        ]);
+        assert_eq!(list_copies(&files).len(), expected_count, "{lines}");
+    }
+}
