@@ -89,6 +89,10 @@ impl Membership {
         let mut request = request.clone();
         request.members.retain(|name| find_member(&roster, name).is_some());
         let Some(removal) = self.resolve_removal(&roster, &request).ok().filter(|_| is_checked) else { return Ok(()) };
+        // The removal of this peer's own member is refused with or without force.
+        if roster.get_peer(self.environment.peer_id).is_some_and(|peer| removal.includes_peer(peer)) {
+            return Ok(());
+        }
         let count_hosts = |removal: &Removal| {
             let servers = removal
                 .iterate_remaining_peers(&roster)
