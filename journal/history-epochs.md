@@ -43,6 +43,9 @@ Each rule has a mutation that seeds below 12,000 detect. One check has none: 500
 | No restart with one site on a slow link | The catch-ups and quorum syncs of 256 shards polled for a quorum that could not come, and filled that link. Slower retries alone did not help. | A catch-up ends once two answers rule the quorum out, and it and the sync then wait for the epoch. At 50 KB/s, the start takes 40 s where 120 s did not suffice. |
 | A head with a key of a discarded branch entered the history | Its epoch began before the fork, so its certificate verified on both branches. | Votes also sign the roster record that the record names. |
 | A move's source accepted no further record | Its intent named a slot whose predecessor a restore had undone. | Such an intent is aborted, as it was only after `recover`. |
+| A shard never started after two restores | All its acceptors had left a roster branch, so none supplied heads. | They then merge the heads whose certificates verify on the new branch. |
+| A laptop waited for good for a version that it had read | The version was an intent, and the restore undid only the record that had committed it. | An aborted intent clears its read watermark. |
+| A laptop dropped an undone head silently | A later row of its epoch counted as proof, but came from an older state's undone history. | Only a record from which the head descends is proof. |
 
 The first guess was that the epoch ID alone identifies a history. The fifth row shows that a fork of the roster needs no new epoch in a shard.
 

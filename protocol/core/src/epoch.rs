@@ -18,6 +18,8 @@ pub struct EpochId(pub u64);
 impl EpochId {
     /// The epoch of a new drive, and of all data that releases before 0.3.0 have stored.
     pub const INITIAL: Self = Self(0);
+    /// Stands for the state of a peer that has left a roster branch, and has entered no epoch since.
+    pub const DISCARDED: Self = Self(u64::MAX);
 }
 
 impl fmt::Display for EpochId {

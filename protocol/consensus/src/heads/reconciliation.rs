@@ -145,7 +145,8 @@ impl HeadStore {
 
     /// Returns the result of `read_heads`, if this peer's state has `epochs` before and after it.
     fn read_in_epochs<T>(&self, epochs: &SourceEpochs, read_heads: impl FnOnce() -> T) -> Option<T> {
-        let has_epochs = || epochs.iter().all(|(&shard, &epoch)| self.get_state_epoch(shard) == Some(epoch));
+        let get_epoch = |shard| self.get_state_epoch(shard).unwrap_or(EpochId::DISCARDED);
+        let has_epochs = || epochs.iter().all(|(&shard, &epoch)| get_epoch(shard) == epoch);
         has_epochs().then(read_heads).filter(|_| has_epochs())
     }
 
@@ -351,9 +352,9 @@ impl Transfer {
     }
 
     async fn store_head(&self, head: &Arc<CertifiedRecord>, source: PeerId) -> Result<(), HeadError> {
-        let (store, Pull { mode, epoch, .. }) = (&self.store, self.pulls[&self.get_shard(head.log)]);
+        let (store, Pull { mode, epoch, source_epoch }) = (&self.store, self.pulls[&self.get_shard(head.log)]);
         let is_needed = || self.is_needed((head.log, HeadId::new(head, &store.roster.get_roster())));
-        if !is_needed() {
+        if !is_needed() || source_epoch == EpochId::DISCARDED && store.is_on_other_branch(head) {
             return Ok(());
         }
         match (store.verify_record(head, source).await, mode) {

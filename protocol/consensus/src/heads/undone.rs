@@ -16,6 +16,8 @@ use crate::heads::{HeadError, HeadStore};
 
 /// Maps a shard, a file key and a signature to an [`UnverifiedHead`] that a higher head has replaced.
 const REPLACED_HEADS: Table = Table(26);
+/// The heads that a scan of a shard holds in memory.
+const SCAN_PAGE_LENGTH: usize = 256;
 
 /// A head of this peer that is not in the history of its shard's newest epoch.
 pub struct UndoneHead<'a> {
@@ -145,6 +147,23 @@ impl HeadStore {
         drop(fingerprint);
         head.into_iter().for_each(|head| self.notify_observers(head));
         Ok(())
+    }
+
+    /// Returns whether the certificate of `head` is invalid under this peer's roster.
+    pub(super) fn is_on_other_branch(&self, head: &CertifiedRecord) -> bool {
+        head.verify(&self.roster.get_roster(), &*self.environment.signer).is_err()
+    }
+
+    /// Hands over the heads of `shard` that belong to a discarded roster branch, on the way into `epoch`.
+    pub(crate) fn drop_discarded_heads(&self, shard: ShardId, epoch: EpochId) -> Result<(), HeadError> {
+        let mut after = None;
+        loop {
+            let heads = self.list_shard(shard, after, SCAN_PAGE_LENGTH);
+            let Some(last_head) = heads.last() else { return Ok(()) };
+            after = Some(last_head.log);
+            let mut discarded_heads = heads.iter().filter(|head| self.is_on_other_branch(head));
+            discarded_heads.try_for_each(|head| self.replace_head(head.log, None, epoch, true))?;
+        }
     }
 
     /// Has `write_batch` write `batch` with the changes of the undo hooks for `undone`. The caller holds the shard's lock.

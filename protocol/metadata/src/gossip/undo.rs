@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use meshdrive_consensus::heads::UndoneHead;
+use meshdrive_consensus::heads::{HeadChange, UndoneHead};
 use meshdrive_core::entry::Entry;
 use meshdrive_core::environment::WriteBatch;
 use meshdrive_core::ids::FileKey;
@@ -21,12 +21,36 @@ impl MetadataReader {
         }));
         let weak_reader = Arc::downgrade(self);
         heads.add_undo_observer(Box::new(move |undone| {
-            let Some(reader) = weak_reader.upgrade() else { return };
-            reader.view.clear_log(undone.file_key);
-            reader.view.publish_stored(undone.file_key);
-            reader.feed.end_streams();
-            reader.signals.get_signal(undone.file_key).notify(usize::MAX);
+            weak_reader.upgrade().inspect(|reader| reader.publish_again(undone.file_key));
         }));
+        let weak_reader = Arc::downgrade(self);
+        heads.add_change_observer(Box::new(move |change| {
+            weak_reader.upgrade().inspect(|reader| reader.forget_aborted_intent(change));
+        }));
+    }
+
+    fn publish_again(&self, file_key: FileKey) {
+        self.view.clear_log(file_key);
+        self.view.publish_stored(file_key);
+        self.feed.end_streams();
+        self.signals.get_signal(file_key).notify(usize::MAX);
+    }
+
+    /// An intent whose version this peer has returned is aborted if a restore has undone the record that committed it.
+    fn forget_aborted_intent(&self, &HeadChange { head, previous_head, .. }: &HeadChange<'_>) {
+        let intent = previous_head.and_then(|previous| previous.get_intent());
+        let aborted = intent.map(|intent| &intent.entry).filter(|entry| entry.version > head.get_version());
+        let Some((aborted, file_key)) = aborted.zip(head.get_file_key()) else { return };
+        let identify_part =
+            |entry: &Entry| (entry.version, entry.transaction.as_ref().map(|transaction| transaction.id));
+        if self.get_returned_entry(file_key).is_some_and(|returned| identify_part(&returned) == identify_part(aborted))
+        {
+            let mut batch = WriteBatch::default();
+            self.visibility_filter.forget_log(file_key, &mut batch);
+            forget_publication(file_key, &mut batch);
+            self.context.environment.database.write(batch);
+            self.publish_again(file_key);
+        }
     }
 
     fn forget_undone_log(&self, &UndoneHead { file_key, record, .. }: &UndoneHead<'_>, batch: &mut WriteBatch) {

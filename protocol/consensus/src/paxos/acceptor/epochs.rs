@@ -3,7 +3,7 @@
 use meshdrive_core::certificate::Incarnation;
 use meshdrive_core::environment::WriteBatch;
 use meshdrive_core::epoch::EpochId;
-use meshdrive_core::ids::{ShardId, Slot};
+use meshdrive_core::ids::ShardId;
 use meshdrive_core::record::LogId;
 
 use super::generations::has_had_state;
@@ -12,6 +12,9 @@ use crate::paxos::messages::epochs::{
     GenerationReport, HeadQuery, HeadVerdict, LookUpHeads, MAX_LOOKUP_LENGTH, ReadState, StateReport,
 };
 use crate::paxos::messages::{Envelope, Outcome, Rejection, RequiredState, Vote, require};
+
+/// The most records that a lookup follows from the head. Without a proof among them, another acceptor must have one.
+const MAX_TRACED_RECORDS: usize = 1024;
 
 fn describe_generation(state: &mut GenerationState) -> GenerationReport {
     GenerationReport {
@@ -93,10 +96,11 @@ impl Acceptor {
         let has_vote = shard.state.votes.get_vote((log, slot)).is_some();
         // The history may have a gap there. The records that an epoch has built are on its one hash chain.
         let has_epoch = |version| shard.roster.epochs.find_id_at(shard_id, version) == query.epoch;
-        match self.history.find_record_from(query.file_key, slot..=Slot::MAX) {
-            Some(record) if record.slot == slot && record.signature == query.signature => HeadVerdict::Kept,
-            Some(record) if record.slot == slot => HeadVerdict::Missing,
-            Some(record) if has_epoch(record.roster_version) => HeadVerdict::Kept,
+        let iterate_ancestors = || self.history.iterate_head_ancestors(query.file_key, slot).take(MAX_TRACED_RECORDS);
+        match self.history.find_record_from(query.file_key, slot..=slot) {
+            Some(record) if record.signature == query.signature => HeadVerdict::Kept,
+            Some(_) => HeadVerdict::Missing,
+            None if iterate_ancestors().any(|record| has_epoch(record.roster_version)) => HeadVerdict::Kept,
             _ if has_vote => HeadVerdict::Undecided,
             _ => HeadVerdict::Missing,
         }

@@ -78,6 +78,8 @@ pub fn prepare_stored_state(database: &(dyn Database + 'static), branch_count: u
             rows.into_iter().for_each(|(key, _)| batch.delete(table, key));
         }
         batch.put(KNOWN_SHARDS, [], &branch_count);
+        // The roster log is still there, also if all of its acceptors have left a branch.
+        batch.put(KNOWN_SHARDS, ShardId::ROSTER.0.to_be_bytes(), &());
     } else {
         // A database from before 0.3.0 has no such rows.
         let rows = database.iterate_prefix::<StoredState>(GENERATIONS, Vec::new());

@@ -105,6 +105,23 @@ impl History {
         self.iterate_records(&SlotRange { file_key, slots }).next()
     }
 
+    /// Returns the records of `file_key` after `slot` from which this peer's head provably descends, the head first.
+    ///
+    /// A row below a gap proves nothing, since an older state may have supplied it from a history that is undone.
+    pub fn iterate_head_ancestors(
+        &self,
+        file_key: FileKey,
+        slot: Slot,
+    ) -> impl Iterator<Item = SignedRecord> + use<'_> {
+        let head = self.heads.get_head(LogId::File(file_key)).map(|head| head.signed.clone());
+        let find_parent = move |child: &SignedRecord| {
+            let parent_slot = child.slot.checked_sub(1).filter(|&parent_slot| parent_slot > slot)?;
+            let parent = self.find_record_from(file_key, parent_slot..=parent_slot)?;
+            (parent.compute_hash() == child.previous_hash).then_some(parent)
+        };
+        std::iter::successors(head.filter(|head| head.slot > slot), find_parent)
+    }
+
     /// Returns this peer's decided records in `range`, the head included, in slot order.
     fn iterate_records(&self, range: &SlotRange) -> impl Iterator<Item = SignedRecord> + use<'_> {
         let file_key = range.file_key;

@@ -130,13 +130,17 @@ impl Recovery {
         let source_epoch = select_source_epoch(roster, shard, states).filter(|&id| id != epoch.id);
         let source_epoch = source_epoch.ok_or(Rejection::CatchingUp)?;
         let acceptors = list_active_acceptors(roster, shard);
+        let is_newest = |state: &State| state.value.state_epoch.unwrap_or(EpochId::DISCARDED) == source_epoch;
         let mut states = Vec::from_iter(states);
         states.sort_by_cached_key(|state| {
-            let is_older = state.value.state_epoch != Some(source_epoch);
+            let is_older = !is_newest(state);
             (is_older, !acceptors.contains(&state.acceptor), self.client.estimate_round_trip(state.acceptor))
         });
-        let newest_states = Vec::from_iter(states.iter().filter(|state| state.value.state_epoch == Some(source_epoch)));
+        let newest_states = Vec::from_iter(states.iter().filter(|state| is_newest(state)));
         let is_own_state_newest = newest_states.iter().any(|state| state.acceptor == self.environment.peer_id);
+        if source_epoch == EpochId::DISCARDED {
+            self.logs.heads.drop_discarded_heads(shard, epoch.id).map_err(Rejection::from_transient)?;
+        }
         let mut read_servers = BTreeSet::new();
         for (index, state) in newest_states.iter().enumerate() {
             let mode = if index > 0 || is_own_state_newest { PullMode::Merge } else { PullMode::Mirror };
@@ -180,6 +184,8 @@ impl Recovery {
 }
 
 /// Returns the newest epoch of `states` on the branch of `roster`.
+///
+/// If all states that are not empty are from a discarded branch, those supply the heads from before its fork.
 fn select_source_epoch(roster: &Roster, shard: ShardId, states: &[State]) -> Option<EpochId> {
     let (acceptors, row) = (list_active_acceptors(roster, shard), roster.get_shard(shard)?);
     let is_complete = |id| {
@@ -191,5 +197,10 @@ fn select_source_epoch(roster: &Roster, shard: ShardId, states: &[State]) -> Opt
         let id = state.value.state_epoch.filter(|&id| acceptors.contains(&state.acceptor) || is_complete(id))?;
         Some((roster.epochs.find_depth(shard, id)?, id))
     };
+    let is_empty = |state: &State| !state.value.has_state && acceptors.contains(&state.acceptor);
+    let is_discarded = |state: &State| state.value.state_epoch.is_none();
+    if states.iter().any(is_discarded) && states.iter().all(|state| is_discarded(state) || is_empty(state)) {
+        return Some(EpochId::DISCARDED);
+    }
     states.iter().filter_map(rank_state).max().map(|(_, id)| id)
 }
