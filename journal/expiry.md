@@ -61,3 +61,22 @@ An expired version is no longer readable from a cache, unless a pin keeps it.
 One run of a debug build, on loopback with 6 servers and a `retention` of 3 s: the creation with a holder down took under 0.1 s, `purge` after 32 expired versions
 0.1 s, and `purge` after a longer `retention` succeeded. In the simulator, `HoldersKeepContent` now binds each holder until the decided expiry, and `ExpiryIsDecided`
 checks its time. 3,000 schedules decided 909 expiries, with no violation. The mutation `release-without-expiry` is the old design.
+
+## Expiries competed with saves
+
+Seed 14476 failed at cf16e14: at a one-way delay of 351 ms and a `retention` of 1 s, queued appends to one file had not finished 120 s after the faults.
+Each append made another version due, and 5 holders proposed its expiry, each with its own exclusive period. 18 of the 55 records were expiries.
+
+The rule: a holder proposes no expiry while a replica reference of the file became idle within the last 20 quorum read durations, unless a version has been due
+for 60 s. The timer can only keep a version longer. With it, the schedule is the same for its first 38 s, has 2 expiries, and its last append returns 95 s
+after the faults. 2,254 schedules from seed 14,000 passed, which is too few to show a rate.
+
+| Option | Verdict |
+| --- | --- |
+| Delay every expiry by a fixed time | Not built. It also delays idle files. |
+| Let the next save carry the expiry | Not built. Writers would need the signatures of two servers. |
+| Wait while the log is busy, for a bounded time | Chosen. A busy file keeps a version for 60 s more, or until the next pass. |
+
+**Wrong guess:** the [upload window](upload-admission.md). 94 of the 124 unknown outcomes came before the faults ended.
+
+Still open: competing appends on such links take about 2 s each, so a longer backlog can still exceed 120 s.

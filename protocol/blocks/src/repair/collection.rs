@@ -147,7 +147,9 @@ impl Repair {
         if expired_references.is_empty() && open_references.iter().all(|evaluated| is_waiting(&evaluated.state)) {
             return Ok(());
         }
+        let start_time = self.environment.get_time();
         let head = self.consensus.reader.read_latest(log, STEP_TIMEOUT).await?.head;
+        let read_duration = self.environment.get_time() - start_time;
         let head: Option<&Record> = head.as_deref().map(|head| &**head);
         self.search_history(file_key, head.map_or(0, Record::get_version), &mut open_references, history_indexes)
             .await?;
@@ -160,6 +162,7 @@ impl Repair {
                 && !evaluated.is_open()
                 && self.is_expired(evaluated);
         }
+        let is_log_busy = self.is_log_busy(&references, read_duration);
         references.retain(|evaluated| evaluated.is_releasable && evaluated.state.version > 0);
         if let Some(content) = head.and_then(|head| head.entry.as_ref()?.content.as_ref())
             && content.has_delta()
@@ -169,7 +172,7 @@ impl Repair {
             references.iter_mut().for_each(|evaluated| evaluated.is_releasable = false);
             return Ok(());
         }
-        self.expire_versions(file_key, head, references).await
+        self.expire_versions(file_key, head, references, is_log_busy).await
     }
 
     /// `head` comes from a quorum read that began after the replica reference was read, and the history is searched up

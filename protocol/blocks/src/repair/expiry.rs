@@ -21,6 +21,10 @@ use crate::repair::{Repair, STEP_TIMEOUT};
 
 /// Maps a file key and a version to an [`Observation`].
 const OBSERVATIONS: Table = Table(69);
+/// A log is busy for this many durations of a quorum read after a write. A contended commit takes about 5.
+const BUSY_ROUND_TRIP_COUNT: u32 = 20;
+/// In a busy log, an expiry waits until a version has been due for this long. One record then covers all due versions.
+const MAX_EXPIRY_DELAY: Duration = Duration::from_secs(60);
 
 /// When this server first saw that a version is superseded, if no retention state has that time: the server holds no
 /// replica, or has its idle duration from the sender of a copy.
@@ -50,19 +54,39 @@ impl Repair {
         self.heads.get_head(LogId::File(file_key)).map_or(0, |head| head.get_expired_version())
     }
 
+    /// Returns whether one of `references` became idle so recently that an expiry would probably compete with saves for
+    /// the next slot. `read_duration` is that of a quorum read of their log.
+    pub(crate) fn is_log_busy(&self, references: &[&mut EvaluatedReference], read_duration: Duration) -> bool {
+        references
+            .iter()
+            .filter_map(|evaluated| self.retention_states.get_idle_duration(&evaluated.state))
+            .any(|idle_duration| idle_duration < read_duration * BUSY_ROUND_TRIP_COUNT)
+    }
+
+    /// Returns whether the version of `evaluated` has been due for [`MAX_EXPIRY_DELAY`] without having expired.
+    fn is_expiry_overdue(&self, evaluated: &EvaluatedReference) -> bool {
+        let deadline = self.get_retention().saturating_add(MAX_EXPIRY_DELAY);
+        evaluated.state.version > evaluated.expired_version
+            && self.retention_states.get_idle_duration(&evaluated.state) >= Some(deadline)
+    }
+
     /// Tries to decide the expiry of the newest of `references`, which have all been idle for their lifetimes. Those
     /// whose versions are then neither expired nor purged are no longer releasable. `head` is from a quorum read.
+    ///
+    /// With `is_log_busy`, it proposes nothing unless an expiry is overdue.
     pub(crate) async fn expire_versions(
         &self,
         file_key: FileKey,
         head: Option<&Record>,
         mut references: Vec<&mut EvaluatedReference>,
+        is_log_busy: bool,
     ) -> Result<(), ConsensusError> {
         let roster = self.roster.get_roster();
         references.retain(|evaluated| !roster.is_purged(file_key, evaluated.reference.root, evaluated.state.version));
         references.sort_by_key(|evaluated| evaluated.state.version);
+        let may_propose = !is_log_busy || references.iter().any(|evaluated| self.is_expiry_overdue(evaluated));
         let result = match references.last_mut() {
-            Some(newest) if newest.state.version > newest.expired_version => {
+            Some(newest) if may_propose && newest.state.version > newest.expired_version => {
                 self.expire_version(head.map_or(0, Record::get_version), newest).await
             }
             _ => Ok(()),

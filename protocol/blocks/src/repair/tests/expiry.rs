@@ -1,5 +1,6 @@
 //! The record of an expiry, and its witness.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use meshdrive_consensus::paxos::{CommitError, CommitRequest, ConsensusError, Draft, LeaseClaim};
@@ -58,6 +59,25 @@ fn one_record_expires_all_due_versions_and_later_records_repeat_it() {
     assert_eq!((cluster.read_expired_version(file_key), cluster.count_retaining_hosts(content.root)), (2, 0));
     cluster.save_file("plan");
     assert_eq!(cluster.read_expired_version(file_key), 2);
+}
+
+#[test]
+fn busy_log_gets_few_expiry_records_and_its_versions_still_expire() {
+    let cluster = Cluster::start_with(|spec| spec.retention_seconds = 1);
+    cluster.simulation.set_default_latency(Duration::from_millis(300));
+    let (file_key, _) = cluster.save_file("plan");
+    let environment = &cluster.get_repair(WRITER).environment;
+    let (deadline, mut version) = (environment.get_time() + Duration::from_secs(100), 1);
+    let mut expired_versions = BTreeSet::new();
+    while environment.get_time() < deadline {
+        cluster.save_file("plan");
+        version += 1;
+        expired_versions.insert(cluster.read_expired_version(file_key));
+    }
+    expired_versions.remove(&0);
+    assert!((1..=5).contains(&expired_versions.len()), "{expired_versions:?} of {version} versions");
+    cluster.simulation.run_for(Duration::from_secs(40));
+    assert_eq!(cluster.read_expired_version(file_key), version - 1);
 }
 
 #[test]
