@@ -8,7 +8,7 @@ fn fixed_seeds_violate_no_rule() {
     for seed in 0..100 {
         let report = run_schedule(seed);
         assert_eq!(report.violation, None, "cargo run --release -p meshdrive-sim -- replay {seed}");
-        saved_count += report.statistics["saved writes"];
+        saved_count += report.statistics.get("saved writes").unwrap_or(&0);
     }
     assert!(saved_count > 300, "only {saved_count} writes were saved, so the schedules check little");
 }
