@@ -23,10 +23,12 @@ def parametrize_scripts(directory_name):
 def run_script(script: Path) -> int:
     # The end of the process namespace also ends every peer that the script has started.
     isolation = ["unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"]
-    enable_loopback = ["sh", "-c", 'ip link set lo up && "$@"', "sh"]
+    # The namespace's copy of another test's FUSE mount would keep that mount's process running after its unmount.
+    detach_mounts = "umount --all --lazy --no-canonicalize --types fuse,fuse.meshdrive"
+    prepare_namespace = ["sh", "-c", f'{detach_mounts}; ip link set lo up && "$@"', "sh"]
     timeout = ["timeout", "--kill-after=10", str(TIMEOUT_SECONDS)]
     environment = os.environ | {"PYTHONPATH": str(SUITE_DIRECTORY / "fixtures")}
-    command = [*isolation, *enable_loopback, *timeout, sys.executable, "-B", script]
+    command = [*isolation, *prepare_namespace, *timeout, sys.executable, "-B", script]
     return subprocess.run(command, env=environment, stdin=subprocess.DEVNULL, check=False).returncode
 
 
