@@ -37,4 +37,4 @@ def check_case(drive):
     return True, "files were readable after each restart"
 
 
-run_case(check_case, 600, specs=build_server_specs(perth=3, kiruna=3, calama=2), fleet_settings='repair_delay = "5s"')
+run_case(check_case, 280, specs=build_server_specs(perth=3, kiruna=3, calama=2), fleet_settings='repair_delay = "5s"')

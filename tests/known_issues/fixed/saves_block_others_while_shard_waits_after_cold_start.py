@@ -1,6 +1,6 @@
 """Twelve saves of 5 MB to shards that wait for a missing server after a cold start block large saves to healthy shards.
 
-Trigger: all 8 servers are killed, and 7 start again. A program sends 12 saves, with timeout_ms=40000, to waiting shards.
+Trigger: all 12 servers are killed, and 11 start again. A program sends 12 saves, with timeout_ms=40000, to waiting shards.
 Expected: a save of 2 MB with timeout_ms=3000 to a healthy shard succeeds within 15 s. --control sends 11 saves.
 """
 
@@ -14,7 +14,7 @@ DIRECTORY_COUNT = 30
 
 
 def check_case(drive):
-    drive.start_fleet((SITES * 3)[:8], drive_settings="shard_count = 16")
+    drive.start_fleet(SITES * 4, drive_settings="shard_count = 16")
     (laptop,) = drive.laptops
 
     def save_file(index, name, size, timeout_ms):
@@ -24,7 +24,7 @@ def check_case(drive):
         return map_concurrently(lambda index: save_file(index, name, 100, timeout_ms), range(DIRECTORY_COUNT), 30)
 
     require_true(all(response.is_success for response in save_in_each_directory("first", 30000)), "a first save failed")
-    # The root directory's shard must not wait, because every path is resolved there.
+    # Neither the root directory's shard nor the roster may wait. At least 2 of 12 servers are acceptors of neither.
     for missing_server in drive.servers:
         for server in drive.servers:
             server.stop_process()
@@ -50,4 +50,4 @@ def check_case(drive):
     return response.is_success and seconds < 15, f"a save with timeout_ms=3000 took {seconds:.1f} s: {response}"
 
 
-run_case(check_case, 170)
+run_case(check_case, 280)
