@@ -14,11 +14,11 @@ The simulator got schedules with repeated restores first. All figures are from v
 | Code | Schedules | Restores | Failed |
 | --- | --- | --- | --- |
 | With the detector | 1,000 | 4,813 | 511: 480 never converged, 24 lost a save that was confirmed after the last restore, 7 dropped an undone head silently |
-| With epochs | 1,500 | 7,137 | 0, with 4,968 undone heads and 1,320 changes of the roster branch |
+| With epochs, and the changes below | 6,250 | About 30,000 | 0. Of those, 5,000 had seeds that no earlier failure came from. |
 
 A cold start of 256 shards takes 11 round trips, where it took under 6. That includes the renewal for fast commits, which was a later step.
 
-Each rule has a mutation that seeds below 12,000 detect. One check has none: 500 schedules passed without the source's epoch in a pull.
+Restore schedules with seeds below 25,000 detected the removal of each of 15 checks.
 
 ## Options
 
