@@ -48,6 +48,14 @@ The three changes were measured only together. A slow disk needed none: a commit
 In the bad run the median rose too, from 135 to 170 ms, which fits two suspects at once. A server with a slow link gets late replies from its healthy neighbor, and reported it. Its timeout now includes the delay that
 all of its links have.
 
+| One server, measured again with that change | fd01d72 | 27de591 |
+| --- | --- | --- |
+| Runs 2 ms in every 500 | 345; 5,122; 2,429 | 145; 147; 226 |
+| Runs 5 ms in every 100 | 1,212; 278; 734 | 144; 143; 143 |
+| Has a link of 1 Mbit/s | 526; 1,555; 914 | **316; 291; 287** |
+
+No run had seconds of delay, but three runs do not show that the cause is gone. The slow link misses the goal of twice the quiet p99 by 1 to 30 ms. That remainder has no profile yet.
+
 ## Wrong guesses and failures
 
 - Measuring on the shared machine at a load of 100 to 160 showed nothing: the quiet p99 was 0.3 to 1.8 s, and a higher scheduling priority did not help.
