@@ -61,3 +61,12 @@ while a laptop holds an older one.
 Nothing before a drive's first cold start. From then on a manifest grows by 13 bytes, and by about 20 for each earlier epoch in which its file was saved, up to 6. An etag grows by 17
 characters. `get` and `sync` no longer look up a replaced file's version, unless its epoch differs; their own peer then answers without a message. Saving a file again costs its
 upload, about 6 quorum reads and a no-op. Each cold start costs a peer about 70 bytes for each cached file, to have it confirmed. These figures are computed from the encodings, not measured. `log` shows the member whose peer did so.
+
+## A successor without content
+
+With 8 of 9 servers restored, the ninth handed back version 3 without its content or the record of version 2. A laptop's version 2 counted as
+kept, since version 3 proves it an ancestor. So nothing saved it, and `sync`, `get` and the pin dropped it once an operator had restored version 1.
+The simulator's check had exempted this case; it no longer does.
+
+Such a version now becomes a conflict copy. It does not replace version 3, whose content another laptop may still bring. The peer lists its cached
+versions as soon as it learns of the epoch, before reads move on. That list is in memory: a restart before the copy can still lose a superseded version.

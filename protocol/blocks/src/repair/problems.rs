@@ -116,7 +116,8 @@ impl Repair {
 
 fn describe_lost_files(summary: &Summary) -> Option<Problem> {
     let detail = format!("no reachable server has the newest version of at least {} files", summary.lost_file_count);
-    let remedy = "Start the servers that are down. If their disks are lost, `GET /v1/replicas/DIRECTORY` shows those files \
-                  as unavailable: replace each from a backup, restore an earlier version, or remove it.";
+    let remedy = "Start the servers that are down, and connect the laptops. If disks are lost, \
+                  `GET /v1/replicas/DIRECTORY` shows those files as unavailable: \
+                  replace each from a backup, restore an earlier version, or remove it.";
     (summary.lost_file_count > 0).then(|| create_problem("content_unavailable", detail, remedy))
 }

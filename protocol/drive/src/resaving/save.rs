@@ -71,14 +71,7 @@ impl Resaver {
         }
         if parts.iter().any(|part| part.is_undone) {
             let is_whole = self.is_whole_unit(&parts)?;
-            let paths = try_join_all(parts.iter().map(|part| self.find_parent(part, directories))).await?;
-            match self.save_parts(&parts, &paths, is_whole).await {
-                // A file has taken the name of a directory, or the path is too long.
-                Err(DriveError::PathConflict(_) | DriveError::InvalidRequest(_)) => {
-                    self.save_parts(&parts, &vec![LOST_AND_FOUND.parse()?; parts.len()], false).await?
-                }
-                result => result?,
-            }
+            self.save_in_directories(&parts, directories, is_whole).await?;
         }
         for Part { original: Original { version, .. }, is_undone, .. } in &parts {
             if *is_undone {
@@ -94,6 +87,29 @@ impl Resaver {
         saves.iter().all(|save| !save.is_file()).then_some(()).ok_or_else(build_missing_content_error)
     }
 
+    /// Saves `original`, which is not undone and all of which this peer has, as a conflict copy.
+    pub(super) async fn save_copy(&self, original: Original) -> DriveResult<()> {
+        let content = OpenContent::open(&self.block_service, &original.version, Priority::Bulk, STEP_TIMEOUT);
+        let parts = [Part { original, content, is_undone: false }];
+        self.save_in_directories(&parts, &self.list_undone_directories(), false).await
+    }
+
+    async fn save_in_directories(
+        &self,
+        parts: &[Part],
+        directories: &UndoneDirectories,
+        is_whole: bool,
+    ) -> DriveResult<()> {
+        let paths = try_join_all(parts.iter().map(|part| self.find_parent(part, directories))).await?;
+        match self.save_parts(parts, &paths, is_whole).await {
+            // A file has taken the name of a directory, or the path is too long.
+            Err(DriveError::PathConflict(_) | DriveError::InvalidRequest(_)) => {
+                self.save_parts(parts, &vec![LOST_AND_FOUND.parse()?; parts.len()], false).await
+            }
+            result => result,
+        }
+    }
+
     /// Returns the newest version of `save` that can be read, unless the drive has a later one that cannot.
     ///
     /// It removes the entries from the newest one that needs no save.
@@ -105,6 +121,10 @@ impl Resaver {
             }
             let original = self.open_original(save.file_key, entry)?;
             let status = self.namespace.read_status(original.version.get_reference(), STEP_TIMEOUT).await?;
+            if status == VersionStatus::Saved {
+                // A server may have handed back a descendant since this version was found to be undone.
+                self.copy_last_readable_version(save.file_key, entry).await?;
+            }
             let is_undone = status == VersionStatus::Undone && !self.is_moved_file(entry).await?;
             if !is_undone && entry.transaction.is_none() {
                 save.entries.truncate(index);
@@ -208,7 +228,9 @@ impl Resaver {
         if !files.iter().all(is_replaceable) && self.have_same_bytes(&files).await {
             return Ok(());
         }
-        if files.iter().all(is_done) || is_whole && files.iter().all(is_replaceable) {
+        // `save_copy` has no undone part, and the descendant in its place has no content.
+        let has_undone_part = parts.iter().any(|part| part.is_undone);
+        if has_undone_part && files.iter().all(is_done) || is_whole && files.iter().all(is_replaceable) {
             return self.write_targets(files.into_iter().filter(|target| !is_done(target)).collect()).await;
         }
         // All copies get one label, so that they remain a unit.

@@ -348,7 +348,8 @@ impl Namespace {
         })
     }
 
-    pub(crate) async fn read_past_versions(
+    /// Returns those of `versions` whose records the acceptors have, also if their content is lost.
+    pub async fn read_past_versions(
         &self,
         file_key: FileKey,
         versions: RangeInclusive<Version>,

@@ -88,15 +88,11 @@ impl Schedule {
             histories.iter().filter_map(|(path, history)| Some((path.as_str(), &history.last()?.1))),
         );
         for ((peer, path), held) in &model.held_contents {
-            // A server can hand back a successor whose content no peer has. That file is reported as lost.
-            let has_lost_successor = model.handed_back_contents.iter().any(|content| {
-                content.starts_with(held) && !model.held_contents.values().any(|other| other.starts_with(content))
-            });
             let is_kept = |(other, content): (&&str, &&String)| {
                 other.ends_with(".dbf") == path.as_str().ends_with(".dbf") && content.starts_with(held)
             };
             ensure!(
-                newest_contents.iter().any(is_kept) || has_lost_successor,
+                newest_contents.iter().any(is_kept),
                 UndoneSavesReturn,
                 "{held:?} of {path} on peer {peer} is not in {newest_contents:?}"
             );
@@ -112,7 +108,10 @@ impl Schedule {
                 );
             }
             // After a second restore, a save and its undone repetition may each become a copy.
-            for (info, content) in history.iter().filter(|(info, _)| info.conflict.is_some()) {
+            let mut copies = Vec::from_iter(history.iter().filter(|(info, _)| info.conflict.is_some()));
+            // The separate save of another part adds a version to the `.shp`.
+            copies.dedup_by(|later, earlier| path.as_str().ends_with(".shp") && later.1 == earlier.1);
+            for (info, content) in copies {
                 let is_new = contents.insert((content, path.as_str().ends_with(".dbf")));
                 ensure!(
                     is_new || model.restore_count > 1,

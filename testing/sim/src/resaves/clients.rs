@@ -115,7 +115,6 @@ impl Schedule {
         let result = self.cluster.run_on_peer(peer, save).await;
         tracing::info!(%peer, ?unit, ?content, ?result, "save");
         result?.ok()?;
-        self.model.lock().server_contents.extend((!self.laptops.contains(&peer)).then(|| content.clone()));
         paths.into_iter().for_each(|path| self.record_content(peer, path, Some(content.clone())));
         Some(())
     }

@@ -64,10 +64,6 @@ struct Model {
     secret_lines: BTreeSet<String>,
     /// Contents that were saved and purged since the backup.
     purged_contents: Vec<String>,
-    /// The contents that the server with a client has saved in this round.
-    server_contents: Vec<String>,
-    /// The same, once a restore has spared a server.
-    handed_back_contents: Vec<String>,
     line_count: u32,
     restore_count: u32,
 }
@@ -166,8 +162,6 @@ impl Schedule {
         let restored = cluster.plan.topology.list_servers().into_iter().filter(|server| !spared.contains(server));
         restored.for_each(|server| cluster.start_peer(server));
         let model = &mut *self.model.lock();
-        let server_contents = std::mem::take(&mut model.server_contents);
-        model.handed_back_contents = if spared.is_empty() { Vec::new() } else { server_contents };
         (model.restore_count, model.is_removal_in_effect) = (model.restore_count + 1, false);
         cluster.checker.add_count("restores that undo content", 1);
     }
