@@ -60,8 +60,11 @@ async fn atomic_put_saves_all_files_or_none() -> Result<()> {
     assert_eq!(ana.collect_field(save_set, "path").await?, ["maps/a.shp", "maps/a.dbf"]);
     assert_eq!(ana.collect_field(save_set, "version").await?, [2, 2]);
     ben.run_script("echo row | meshdrive append maps/a.dbf").await?;
+    // A save of one part of a shapefile also adds a version to its `.shp`.
+    let list_set = "meshdrive ls --json --consistency latest maps";
+    assert_eq!(ana.collect_field(list_set, "version").await?, [3, 3]);
     assert_contains(&ana.run_failing_script(save_set, 3).await?, &["stale_version", "maps/a.dbf"]);
-    assert_eq!(ana.collect_field("meshdrive ls --json --consistency latest maps/a.shp", "version").await?, [2]);
+    assert_eq!(ana.collect_field(list_set, "version").await?, [3, 3]);
     Ok(())
 }
 

@@ -137,7 +137,7 @@ async fn confirmation_without_a_peer_does_not_apply_to_later_deletions() -> Resu
     fleet.peers[4].kill()?;
     ana.retry_script("grep offline errors").await?;
     // The command would wait for the peer, so the test writes the answer as it does.
-    let answer_path = "$(echo .local/share/meshdrive/sync/*)/answer";
+    let answer_path = "$(echo .local/share/meshdrive/sync/*/)answer";
     ana.run_script(&format!("echo '\"Confirm\"' > {answer_path}")).await?;
     ana.retry_script(&format!("test ! -e {answer_path}")).await?;
     // The warning shows that the directory was observed after the answer.
