@@ -94,6 +94,10 @@ async fn main() -> Result<()> {
     };
     let directories: Vec<_> = laptops.iter().map(start_laptop).collect::<Result<_>>()?;
     programs::create_shared_files(&directories[0].path)?;
+    // The last directory may be on Windows, where a flush changes the stamp of a read-only file.
+    let read_only_path = directories.last().context("--directory-count is 0")?.path.join("read-only.txt");
+    std::fs::write(&read_only_path, "")?;
+    meshdrive_platform::set_read_only(&read_only_path, true)?;
     directories.iter().try_for_each(Directory::start_sync)?;
     retry_until_ok(CONVERGENCE_TIMEOUT, || async { check::check_convergence(&directories) }).await?;
 

@@ -164,10 +164,20 @@ impl<'a> Snapshot<'a> {
     }
 }
 
+/// Returns whether the file of `part` is read-only, and its record is of the same write.
+fn is_recorded_read_only_file(part: &Part) -> bool {
+    let states = part.node.record.as_ref().zip(part.get_local_file());
+    states.is_some_and(|(record, local)| record.stamp.has_same_write(&local.stamp))
+        && part.local_path.metadata().is_ok_and(|metadata| metadata.permissions().readonly())
+}
+
 /// After a power loss, a truncated or missing file with a valid record would be saved as an edit.
-fn sync_parts(parts: &[Part]) -> Result<()> {
+fn sync_parts(parts: &[Part], has_changes: bool) -> Result<()> {
     for part in parts.iter().filter(|part| part.get_local_file().is_some_and(|local| !local.stamp.is_symlink)) {
-        sync_file(&part.local_path)?;
+        // On Windows, `sync_file` changes the stamp of a read-only file, which causes another push.
+        if has_changes || !is_recorded_read_only_file(part) {
+            sync_file(&part.local_path)?;
+        }
     }
     if parts.iter().any(|part| part.node.local.is_some()) {
         sync_directory(parts[0].get_directory())?;
@@ -226,7 +236,8 @@ impl Executor {
             false => (&successors[..], self.plan_save(&successors, &Vec::from_iter(&successor_snapshots)).await?),
         };
         // It fails after a rename, which must not leave a save without its record.
-        run_blocking(parts, sync_parts).await?;
+        let has_changes = !changed.is_empty();
+        run_blocking(parts, move |parts| sync_parts(parts, has_changes)).await?;
         let versions = self.save_snapshots(&changed, &plan).await?;
         let mut effects = Effects::default();
         for copy in &versions[changed.len()..] {
