@@ -70,3 +70,6 @@ The simulator's check had exempted this case; it no longer does.
 
 Such a version now becomes a conflict copy. It does not replace version 3, whose content another laptop may still bring. The peer lists its cached
 versions as soon as it learns of the epoch, before reads move on. That list is in memory: a restart before the copy can still lose a superseded version.
+
+The fix is incomplete. `last_readable_version_is_lost_after_partial_restore` passed three times, and then lacked version 2 of 3 in 5 files after 60 s, on a machine with a load
+of 50 to 125. The cause is not known, so the script is a known issue again.
