@@ -18,5 +18,5 @@ They also overtook the content that their votes needed, so servers filled their 
 
 **Test.** `file_set_whose_records_take_longer_than_the_timeout_is_saved`.
 
-**Open.** On a link of 0.1 Mbit/s that drops packets, the set still fails (4 of 4 runs of 9eac810), although a set of 2 files is saved. `file_set_on_slow_uplink.py` shows that. The shorter intents of 0.3.0 let some runs pass, but others still fail after about a minute.
+**Open.** On a link of 0.1 Mbit/s that drops packets, the set still fails (4 of 4 runs of 9eac810), although a set of 2 files is saved. `file_set_on_slow_uplink.py` shows that. The shorter intents of 0.3.0 let some runs pass, in about 3 minutes, but 4 of the last 5 failed.
 Its first rate of 0.5 Mbit/s fails on d17f4ca (2 of 2) and passes on 9eac810 (5 of 5, in about 50 s). So do 0.4, 0.3 and 0.2 Mbit/s, in one run each, the last in 150 s.

@@ -1,7 +1,7 @@
 """A file set of 64 small files is saved on a very slow uplink.
 
 Trigger: the laptop's uplink has 0.1 Mbit/s, and it saves 64 files of 1,000 bytes with `put --atomic`.
-Expected: the set is saved. With --control the rate is 50 Mbit/s.
+Expected: the set is saved within 200 s. With --control the rate is 50 Mbit/s.
 """
 
 import os
@@ -9,7 +9,7 @@ import re
 import subprocess
 
 from api_harness import require_network_namespace
-from cli_harness import IS_CONTROL, run_case
+from cli_harness import BINARY, IS_CONTROL, run_case
 
 
 def limit_uplink(user, rate):
@@ -29,7 +29,7 @@ def check_case(drive):
     for name in names:
         (ana.home / name).write_bytes(os.urandom(1000))
     limit_uplink(ana, "50mbit" if IS_CONTROL else "100kbit")
-    result = ana.run_cli("put", "--atomic", *names, "job/")
+    result = ana.run_program("timeout", "200", BINARY, "put", "--atomic", *names, "job/")
     return result.returncode == 0, f"exit code {result.returncode}: {result.stderr.strip()}"
 
 
