@@ -39,6 +39,9 @@ Changes from earlier releases, and those made while no `.shp` existed, are place
 The first WebDAV `MOVE` of a `.shp`, `.shx` or `.dbf` to another directory moves all parts in one file set, and the later ones succeed because the history shows that they are done. A rename moves one
 part: `a.dbf` to `backup.dbf` must not rename the shapefile, and editors save by rename. `/v1/moves` and `mv` also move one, because scripts move the parts in a loop and would fail at the second.
 
+The page moved the selected parts one at a time, after checking leases, etags and destinations, so an outage split them too. It now calls WebDAV's code (`ShapefileMove`), and deletes a selection as one file set.
+The transaction makes those checks, so the page's own are gone. A file set of only the selected parts would have needed no route, but it leaves behind a part that was added after the listing.
+
 ## Cost
 
 A save of another part looks up the `.shp` on its own site's server. If there is one, the save takes a round trip for the receipts of the `.shp` and one for its intent, and leaves two more records.

@@ -1,11 +1,13 @@
-//! The parts of a shapefile: their headers, their history, and their restore.
+//! The parts of a shapefile: their headers, their history, their move and their restore.
 
 mod history;
+mod moves;
 mod restores;
 
 pub use meshdrive_core::shapefile::*;
 
 pub use self::history::{Certainty, ShapefileHistory, ShapefileState};
+pub use self::moves::ShapefileMove;
 pub use self::restores::{PartRestore, ShapefileRestore};
 
 /// The length of the header of a `.shp` or `.shx`.

@@ -1,10 +1,10 @@
 /** Creating, renaming, moving, deleting and restoring entries. */
 
-/** @import { LeaseState, TreeEntry, TreeReport, VersionInfo } from "#schemas" */
-import { buildUrl, callApi, createWriteHeaders, getNewestVersion, hasCode, isOutage } from "#scripts/api.js";
+/** @import { TreeEntry, TreeReport, VersionInfo } from "#schemas" */
+import { buildUrl, callApi, createWriteHeaders, hasCode, isOutage } from "#scripts/api.js";
 import { describeError, formatCount, formatTime } from "#scripts/format.js";
 import { askQuestion, showMessage } from "#scripts/messages.js";
-import { foldPath, getParent, getShapefileStem, joinPath, validateName } from "#scripts/paths.js";
+import { SHAPEFILE_EXTENSIONS, foldPath, getParent, getShapefileStem, joinPath, validateName } from "#scripts/paths.js";
 import { changeRoute, requestRefresh } from "#scripts/routes.js";
 
 const MAX_CONCURRENT_OPERATIONS = 4;
@@ -38,48 +38,20 @@ function summarizeFailures(failures, count = failures.length) {
 }
 
 /**
- * Returns the parts of each shapefile as one group that begins with its `.shp`, and every other entry alone.
+ * Returns the parts of each shapefile as one group, in the order of `SHAPEFILE_EXTENSIONS`, and every other entry alone.
  *
  * @param {TreeEntry[]} entries
  */
 function groupByShapefile(entries) {
+  const getPartIndex = (/** @type {TreeEntry} */ { name }) => SHAPEFILE_EXTENSIONS.indexOf(foldPath(name).slice(-3));
   /** @type {Map<string, TreeEntry[]>} */
   const units = new Map();
   for (const entry of entries) {
-    const [path, stem] = [foldPath(entry.path), entry.kind === "file" && getShapefileStem(entry.path)];
-    const key = stem ? foldPath(`${stem}.shp`) : path;
-    const unit = units.get(key) ?? [];
-    units.set(key, key === path ? [entry, ...unit] : [...unit, entry]);
+    const stem = entry.kind === "file" && getShapefileStem(entry.path);
+    const key = stem ? `${foldPath(stem)}/` : entry.path;
+    units.set(key, [...(units.get(key) ?? []), entry]);
   }
-  return [...units.values()];
-}
-
-/**
- * Fails if `parts` belong to a shapefile that is leased, or if the move or deletion of one of them would be refused.
- *
- * @param {TreeEntry[]} parts
- * @param {string} [directory] The destination of a move.
- */
-async function checkShapefile(parts, directory) {
-  const stem = parts[0].kind === "file" && getShapefileStem(parts[0].path);
-  if (!stem) {
-    return;
-  }
-  for (const path of new Set([`${stem}.shp`, ...parts.map((part) => part.path)])) {
-    /** @type {LeaseState} */
-    const { holder } = await callApi("GET", buildUrl("/v1/leases", path));
-    if (holder) {
-      throw new Error(`${holder.member} holds the lease of ${path}`);
-    }
-  }
-  for (const { path, name, etag } of parts) {
-    if ((await getNewestVersion(path))?.etag !== etag) {
-      throw new Error(`${path} has changed since it was listed`);
-    }
-    if (directory !== undefined && (await getNewestVersion(joinPath(directory, name)))) {
-      throw new Error(`${joinPath(directory, name)} exists`);
-    }
-  }
+  return [...units.values()].map((unit) => unit.sort((first, second) => getPartIndex(first) - getPartIndex(second)));
 }
 
 /**
@@ -88,19 +60,24 @@ async function checkShapefile(parts, directory) {
  * @param {TreeEntry[]} entries
  * @param {string} pastTenseVerb
  * @param {(entry: TreeEntry) => Promise<unknown>} operation It returns the number of items if it changes a tree.
- * @param {(unit: TreeEntry[]) => Promise<void>} [checkUnit] With it, the parts of a shapefile are checked together, and
- *   a failure stops the remaining parts.
+ * @param {(unit: TreeEntry[]) => Promise<number | null>} [unitOperation] Changes the selected parts of a shapefile in
+ *   one transaction, and returns the number of changed files. If it returns null, `operation` is applied to each.
  */
-async function runBatch(entries, pastTenseVerb, operation, checkUnit) {
+async function runBatch(entries, pastTenseVerb, operation, unitOperation) {
   /** @type {string[]} */
   const failures = [];
   let [successCount, changeCount] = [0, 0];
-  const queue = (checkUnit ? groupByShapefile(entries) : entries.map((entry) => [entry])).values();
+  const queue = (unitOperation ? groupByShapefile(entries) : entries.map((entry) => [entry])).values();
   const runWorker = async () => {
     for (const unit of queue) {
       showMessage("muted", `${pastTenseVerb} ${successCount} of ${entries.length}…`);
       try {
-        await checkUnit?.(unit);
+        const partCount = unit[0].kind === "file" && getShapefileStem(unit[0].path) && (await unitOperation?.(unit));
+        if (partCount) {
+          successCount += partCount;
+          changeCount += partCount;
+          continue;
+        }
         for (; unit.length > 0; unit.shift()) {
           const result = await operation(unit[0]);
           successCount++;
@@ -186,7 +163,7 @@ export async function renameEntry(entry) {
   const name = await askQuestion({ title: `New name of ${entry.name}`, label: "Rename", value: entry.name });
   if (name !== null && name !== entry.name) {
     const destination = joinPath(getParent(entry.path), validateName(name.trim()));
-    await runBatch([entry], "Renamed", () => moveEntry(entry, destination), checkShapefile);
+    await runBatch([entry], "Renamed", () => moveEntry(entry, destination));
   }
 }
 
@@ -200,8 +177,22 @@ export function moveEntries(entries, directory) {
     movedEntries,
     "Moved",
     (entry) => moveEntry(entry, joinPath(directory, entry.name)),
-    (unit) => checkShapefile(unit, directory),
+    async ([{ path, name, etag }]) => {
+      const body = JSON.stringify({ from: path, to: joinPath(directory, name), from_etag: etag });
+      /** @type {VersionInfo[] | null} */
+      const parts = await callApi("POST", "/web/shapefile-moves", { headers: createWriteHeaders(), body });
+      return parts && parts.length;
+    },
   );
+}
+
+/** @param {TreeEntry[]} files */
+async function deleteFileSet(files) {
+  const lines = files.map(
+    ({ path, etag }) => `${JSON.stringify({ path, base_etag: etag, size: 0, change: "delete" })}\n`,
+  );
+  await callApi("POST", "/v1/file-sets", { headers: createWriteHeaders(), body: lines.join("") });
+  return files.length;
 }
 
 /** @param {TreeEntry[]} entries */
@@ -218,7 +209,7 @@ export async function deleteEntries(entries) {
         kind === "file"
           ? callApi("DELETE", buildUrl("/v1/files", path), { headers: createWriteHeaders(etag) })
           : changeTree("DELETE", buildUrl("/v1/trees", path)).then(countItems),
-      checkShapefile,
+      deleteFileSet,
     );
   }
 }

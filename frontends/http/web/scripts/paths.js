@@ -1,5 +1,7 @@
 /** Paths on the drive. */
 
+export const SHAPEFILE_EXTENSIONS = ["shp", "shx", "dbf", "prj", "cpg", "qix", "sbn", "sbx"];
+
 /** @param {string} path */
 export function splitPath(path) {
   return path === "" ? [] : path.split("/");
@@ -60,5 +62,6 @@ export function isInTree(path, root) {
  * @param {string} path
  */
 export function getShapefileStem(path) {
-  return /^(.+)\.(shp|shx|dbf|prj|cpg|qix|sbn|sbx)$/isu.exec(path)?.[1];
+  const [, stem, extension = ""] = /^(.+)\.(\w{3})$/su.exec(path) ?? [];
+  return SHAPEFILE_EXTENSIONS.includes(extension.toLowerCase()) ? stem : undefined;
 }

@@ -108,6 +108,28 @@ test("the parts of a shapefile are moved only if all of them can be", async () =
   assert.deepEqual(listLatest("maps/target"), ["b.dbf", "c.dbf", "c.shp"]);
 });
 
+test("an outage after the first change leaves no part of a shapefile behind", async (context) => {
+  const proxy = await openThroughProxy(context);
+  const failAfterFirstChange = () => {
+    let changeCount = 0;
+    proxy.intercept = ({ method, socket }) => method !== "GET" && ++changeCount > 1 && socket.destroy();
+  };
+  const names = ["a.dbf", "a.prj", "a.shp", "a.shx"];
+  createFiles(...names.map((name) => `outage/${name}`), "outage/target/notes.txt");
+  await openDirectory("outage");
+  failAfterFirstChange();
+  await applyToEntries("Move", "a.dbf", "a.prj", "a.shx");
+  await page.getByRole("link", { name: "target/" }).click();
+  await clickButton("Move 3 items here");
+  await waitForText(/^Moved \d items?\./);
+  assert.deepEqual(listLatest("outage/target"), [...names, "notes.txt"]);
+  failAfterFirstChange();
+  await applyToEntries("Delete", ...names);
+  await answerQuestion();
+  await waitForText(/^Deleted \d items?\./);
+  assert.deepEqual(listLatest("outage"), ["target/", "target/notes.txt"]);
+});
+
 test("a search finds names in subdirectories", async () => {
   createFiles("search/north/Scan 1.LAS", "search/north/notes.txt", "search/scan 2.las");
   await openDirectory("search");

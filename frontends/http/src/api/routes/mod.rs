@@ -30,7 +30,7 @@ use utoipa_axum::routes;
 pub use self::reads::{Delivery, respond_with_content};
 use crate::api::Backend;
 use crate::api::error::{ApiError, respond_with_problem};
-use crate::api::web::{compare_upload, restore_shapefile};
+use crate::api::web::{compare_upload, move_shapefile, restore_shapefile};
 
 pub(crate) fn list_routes() -> Vec<UtoipaMethodRouter<Backend>> {
     vec![
@@ -98,6 +98,7 @@ pub fn create_router(backend: Backend) -> Router {
     router
         .route_layer(map_request(parameter_names::check_parameter_names))
         .route("/web/comparisons/{*path}", post(compare_upload))
+        .route("/web/shapefile-moves", post(move_shapefile))
         .route("/web/shapefile-restores/{*path}", post(restore_shapefile))
         .fallback(reject_route)
         .method_not_allowed_fallback(reject_method)

@@ -4,11 +4,12 @@ mod comparisons;
 mod download_links;
 mod forwarding;
 mod page;
-
-pub use self::forwarding::forward_tree_changes;
+mod shapefile_moves;
 mod shapefile_restores;
 
 pub use comparisons::compare_upload;
 pub use download_links::{LinkSigner, create_download_link};
+pub use forwarding::forward_tree_changes;
 pub use page::render_page;
+pub use shapefile_moves::move_shapefile;
 pub use shapefile_restores::restore_shapefile;

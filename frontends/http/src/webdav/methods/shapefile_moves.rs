@@ -3,26 +3,15 @@
 //! A client sends one `MOVE` for each part, so an outage could leave them in two directories. The later requests find
 //! their parts moved already, and succeed.
 
-use bytes::Bytes;
-use futures::future::{join_all, try_join_all};
-use futures::{StreamExt, stream};
-use meshdrive_client::shapefile::{MAIN_PART, PART_COUNT, PartName, RECORD_PART_COUNT};
-use meshdrive_core::interface::{
-    Attributes, Consistency, DriveError, FileSetPart, MoveTracing, PageRequest, PartChange, ReadOptions, WriteOptions,
-};
-use meshdrive_core::path::{DrivePath, fold_name};
+use futures::future::join_all;
+use meshdrive_client::shapefile::{RECORD_PART_COUNT, ShapefileMove};
+use meshdrive_core::interface::{Consistency, MoveTracing, PageRequest, ReadOptions, WriteOptions};
+use meshdrive_core::path::DrivePath;
 
 use crate::webdav::WebDav;
 use crate::webdav::conditions::Resource;
 use crate::webdav::errors::DavResult;
 use crate::webdav::request::DavRequest;
-
-/// Returns the names of both ends, if they are the same part in two directories.
-fn parse_names(source: &DrivePath, destination: &DrivePath) -> Option<[PartName; 2]> {
-    let [(source_parent, source_name), (parent, name)] = [source.split_last()?, destination.split_last()?];
-    (source_parent.fold() != parent.fold() && fold_name(source_name) == fold_name(name)).then_some(())?;
-    Some([PartName::parse(source)?, PartName::parse(destination)?])
-}
 
 impl WebDav {
     /// Moves the file `source` and the other parts of its shapefile in one transaction. Returns false, with no change,
@@ -33,55 +22,27 @@ impl WebDav {
         source: &Resource,
         destination: &DrivePath,
     ) -> DavResult<bool> {
-        let names = parse_names(&source.path, destination).filter(|[name, _]| name.index < RECORD_PART_COUNT);
-        let Some([source_name, name]) = names.filter(|_| !source.is_directory()) else { return Ok(false) };
-        let find_parts = |name: PartName| async move {
-            let paths = Vec::from_iter((0..PART_COUNT).map(|index| name.create_path(index)));
-            try_join_all(paths.iter().map(|path| self.find_resource(path))).await
-        };
-        let (mut parts, targets) = futures::try_join!(find_parts(source_name), find_parts(name.clone()))?;
-        parts[name.index] = Resource::new(&source.path, source.info.clone());
-        let is_file = |part: &Resource| part.info.is_some() && !part.is_directory();
-        if !is_file(&parts[MAIN_PART])
-            || parts.iter().filter(|part| is_file(part)).count() == 1
-            || targets.iter().any(|target| target.info.is_some())
-        {
-            return Ok(false);
+        let find_entry = |path: DrivePath| async move { Ok(self.find_resource(&path).await?.info) };
+        let plan = ShapefileMove::plan(source.get_existing()?, destination, find_entry).await?;
+        let Some(plan) = plan.filter(|plan| plan.existing_path.is_none()) else { return Ok(false) };
+        for (info, _) in &plan.parts {
+            self.locks.check_membership_change(&info.path, &request.if_header)?;
         }
-        let (directory, mut moves, mut set_parts) =
-            (destination.split_last().unwrap_or_default().0, Vec::new(), Vec::new());
-        for part in parts.into_iter().filter(is_file) {
-            let info = part.get_existing()?;
-            let target = Resource::new(
-                &directory.join(info.path.split_last().unwrap_or_default().1).map_err(DriveError::from)?,
-                None,
-            );
-            self.locks.check_membership_change(&part.path, &request.if_header)?;
-            let copy = PartChange::Copy { file_id: info.file_id, version: info.version };
-            set_parts.extend([
-                self.build_set_part(request, &target, copy),
-                self.build_set_part(request, &part, PartChange::Delete),
-            ]);
-            moves.push((part, target));
-        }
-        let result = self.drive.write_file_set(stream::iter(set_parts).map(Ok).boxed(), WriteOptions::default()).await;
+        let get_lease_epoch =
+            |path: &DrivePath| self.create_write_options(request, &Resource::new(path, None)).lease_epoch;
+        let result = plan.apply_to(&*self.drive, WriteOptions::default(), &get_lease_epoch).await;
         let versions = result.inspect_err(|error| self.record_refusal(request, error))?;
-        for ((part, target), saved) in moves.iter().zip(versions.iter().step_by(2)) {
-            self.record_move(request, part, target, saved).await?;
+        for ((info, target_path), saved) in plan.parts.into_iter().zip(&versions) {
+            let part = Resource::new(&info.path.clone(), Some(info));
+            self.record_move(request, &part, &Resource::new(&target_path, None), saved).await?;
         }
         Ok(true)
-    }
-
-    fn build_set_part(&self, request: &DavRequest, resource: &Resource, change: PartChange) -> FileSetPart {
-        let WriteOptions { base_etag, lease_epoch, .. } = self.create_write_options(request, resource);
-        let (path, attributes, body) = (resource.path.clone(), Attributes::default(), Bytes::new().into());
-        FileSetPart { path, base_etag, lease_epoch, attributes, change, body }
     }
 
     /// Returns whether `source` was last moved to `destination` in one transaction with another part of its shapefile,
     /// and neither path has changed since.
     pub(super) async fn is_moved_with_shapefile(&self, source: &DrivePath, destination: &DrivePath) -> bool {
-        let Some([name, _]) = parse_names(source, destination) else { return false };
+        let Some([name, _]) = ShapefileMove::parse_names(source, destination) else { return false };
         let options = ReadOptions {
             consistency: Consistency::Latest,
             moves: MoveTracing::Link,
