@@ -270,7 +270,11 @@ impl Network {
         })?;
         check_disk_backlog().map_err(Failure::from_refusal)?;
         // A handler may use the disk before it returns its future.
-        run_gated_task(async { handler(origin, payload).await }).await.map_err(Failure::from_refusal)
+        let length = payload.len();
+        let reply = run_gated_task(async { handler(origin, payload).await }).await.map_err(Failure::from_refusal)?;
+        let (peer, method, reply_length) = (self.local_id.0, method.0, reply.len());
+        tracing::trace!(target: "meshdrive_messages", origin = origin.0, peer, method, length, reply_length, "handled");
+        Ok(reply)
     }
 
     /// Reserves space for a notification in the queue to `peer`, unless the queue is full.

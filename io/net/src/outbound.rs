@@ -124,6 +124,8 @@ impl Network {
         let request_header = encode_header(&request_header);
         let _urgency = route.link.track_urgency(priority, length);
         self.metrics.sent_requests.inc();
+        let (peer, next_hop, destination) = (self.local_id.0, route.next_hop.0, message.envelope.destination.0);
+        tracing::trace!(target: "meshdrive_messages", peer, next_hop, destination, method = method.0, length, "sent");
         // A relay reports whether it could deliver a notification. From the destination, QUIC's acknowledgement suffices.
         let streams = match is_last_hop && !expects_reply {
             true => connection.open_uni().await.map(|request_stream| (request_stream, None)),
