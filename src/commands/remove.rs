@@ -7,10 +7,10 @@ use bytes::Bytes;
 use clap::Args;
 use futures::{StreamExt, stream};
 use indicatif::ProgressBar;
-use meshdrive_client::trees::{StartTime, check_single_tree};
+use meshdrive_client::trees::{TreeMarks, check_single_tree};
 use meshdrive_client::{advance_base, retry_write};
 use meshdrive_core::interface::{
-    Attributes, Drive, DriveError, Etag, FileKind, FileSetPart, PartChange, VersionInfo, WriteOptions,
+    Attributes, Drive, DriveError, DriveResult, Etag, FileKind, FileSetPart, PartChange, ReadOptions, VersionInfo, WriteOptions,
 };
 use meshdrive_core::path::DrivePath;
 
@@ -22,6 +22,8 @@ use crate::terminal::print_diagnostic;
 use crate::transfer::batch::{BatchOptions, Outcome};
 use crate::transfer::units::group_by_unit;
 use crate::tree::{TreeEntry, list_tree};
+
+const MAX_CONCURRENT_MARKS: usize = 64;
 
 #[derive(Args)]
 pub struct RemoveArguments {
@@ -46,14 +48,18 @@ pub async fn remove_paths(session: &Session, arguments: RemoveArguments) -> Resu
     let bases = session.open_base_versions().await?;
     let mut failures = Failures::new(session.format);
     // Everything is looked up before the first deletion, so that a version saved meanwhile is not deleted.
-    let (start_time, mut removals) = (StartTime::read_clock(), Vec::new());
+    let roots = if arguments.recursive { &arguments.paths[..] } else { &[] };
+    let marks = stream::iter(roots).map(|root| TreeMarks::create(&session.drive, std::slice::from_ref(root), session.timeout));
+    let mut marks = marks.buffered(MAX_CONCURRENT_MARKS).collect::<Vec<_>>().await.into_iter();
+    let mut removals = Vec::new();
     // An argument may lie below another one.
     let mut planned_paths = HashSet::new();
     for path in &arguments.paths {
+        let marks = marks.next();
         if planned_paths.contains(&path.fold()) {
             continue;
         }
-        if let Some(mut removal) = failures.check_result(plan_removal(session, &arguments, path).await) {
+        if let Some(mut removal) = failures.check_result(plan_removal(session, &arguments, path, marks).await) {
             planned_paths.insert(path.fold());
             if let Some(members) = &mut removal.members {
                 members
@@ -64,7 +70,7 @@ pub async fn remove_paths(session: &Session, arguments: RemoveArguments) -> Resu
     }
     let is_sidecar = |database: &Removal, other: &Removal, _| database.is_file() && other.is_file();
     for unit in group_by_unit(removals, |removal| &removal.path, is_sidecar) {
-        for result in remove_unit(session, &bases, &arguments, unit, start_time).await {
+        for result in remove_unit(session, &bases, &arguments, unit).await {
             for tombstone in failures.check_result(result).unwrap_or_default() {
                 let text = format!("deleted {} in version {}", tombstone.path, tombstone.version);
                 session.format.print_result(&tombstone, text)?;
@@ -88,14 +94,18 @@ impl Removal {
     }
 }
 
-async fn plan_removal(session: &Session, arguments: &RemoveArguments, path: &DrivePath) -> Result<Removal> {
+/// `marks` is present with `--recursive`.
+async fn plan_removal(session: &Session, arguments: &RemoveArguments, path: &DrivePath, marks: Option<DriveResult<TreeMarks>>) -> Result<Removal> {
+    let marks = marks.transpose().context(path.clone())?;
     let info = match arguments.base {
         Some(version) => session.get_version(path, Some(version)).await,
         None => session.get_replaced_version(path).await,
     };
     let mut removal = Removal { path: path.clone(), info: info.context(path.clone())?, members: None };
-    if arguments.recursive && removal.info.kind == FileKind::Directory {
-        let entries = list_tree(&session.drive, path.clone(), true, session.create_quorum_read_options());
+    if let Some(marks) = marks.filter(|_| !removal.is_file()) {
+        let build_error = || DriveError::PathConflict("not deleted: it was created after this command started".into());
+        let mark = Some(marks.find_mark(path).ok_or_else(build_error).context(path.clone())?);
+        let entries = list_tree(&session.drive, path.clone(), true, ReadOptions { mark, ..session.create_quorum_read_options() });
         let members: Vec<_> = entries.collect().await;
         check_single_tree(&removal.info, members.iter().flatten()).context(path.clone())?;
         removal.members = Some(members);
@@ -109,7 +119,6 @@ async fn remove_unit(
     bases: &BaseVersionStore,
     arguments: &RemoveArguments,
     unit: Vec<Removal>,
-    start_time: StartTime,
 ) -> Vec<Result<Vec<VersionInfo>>> {
     let (files, directories): (Vec<_>, Vec<_>) = unit.into_iter().partition(Removal::is_file);
     let files = Vec::from_iter(files.into_iter().map(|Removal { path, info, .. }| (path, Some(info.etag))));
@@ -117,7 +126,7 @@ async fn remove_unit(
     for Removal { path, info, members } in directories {
         let remove_tree = async {
             if let Some(members) = members {
-                empty_directory(session, bases, &arguments.batch, members, start_time).await?;
+                empty_directory(session, bases, &arguments.batch, members).await?;
             }
             Ok(vec![remove_directory(session, path, Some(info.etag)).await?])
         };
@@ -196,11 +205,10 @@ async fn empty_directory(
     bases: &BaseVersionStore,
     batch: &BatchOptions,
     entries: Vec<Result<TreeEntry>>,
-    start_time: StartTime,
 ) -> Result<()> {
-    let check_time = |listed: &TreeEntry| {
-        if start_time.precedes_save(&listed.entry) {
-            let detail = format!("not deleted: {} saved it after this command started", listed.entry.member);
+    let check_mark = |listed: &TreeEntry| {
+        if listed.entry.after_mark {
+            let detail = format!("not deleted: the save of {} reached this tree after this command started", listed.entry.member);
             return Err(DriveError::PathConflict(detail)).context(listed.path.clone());
         }
         Ok(())
@@ -216,7 +224,7 @@ async fn empty_directory(
     let units = group_by_unit(files, |listed| &listed.path, |_, _, _| true);
     let operations = stream::iter(errors.into_iter().chain(units.into_iter().map(Ok))).map(async |unit| {
         let unit = unit?;
-        unit.iter().try_for_each(check_time)?;
+        unit.iter().try_for_each(check_mark)?;
         let files = Vec::from_iter(unit.into_iter().map(|TreeEntry { path, entry }| (path, entry.etag)));
         Ok(Outcome::from_versions(delete_files(session, bases, &files).await?))
     });

@@ -7,7 +7,7 @@ use indicatif::ProgressBar;
 use meshdrive_client::retry_write;
 use meshdrive_client::shapefile::{PartName, PartRestore, ShapefileRestore};
 use meshdrive_client::trees::{
-    StartTime, TreeStep, build_expired_error, plan_restore, plan_undeletion, restore_ancestors, stream_history,
+    Baseline, TreeMarks, TreeStep, build_expired_error, plan_restore, plan_undeletion, restore_ancestors, stream_history,
 };
 use meshdrive_core::interface::{
     Drive, DriveError, DriveResult, FileKind, MoveTracing, ReadOptions, VersionInfo, WriteOptions,
@@ -50,7 +50,11 @@ pub async fn restore_path(session: &Session, arguments: RestoreArguments) -> Res
 async fn restore_tree(session: &Session, arguments: &RestoreArguments) -> Result<()> {
     let (RestoreArguments { path, batch, dry_run, .. }, Session { drive, timeout, .. }) = (arguments, session);
     let plan = match arguments.at {
-        Some(time_ns) => plan_restore(drive, path, time_ns, StartTime::read_clock(), *timeout).await,
+        Some(time_ns) if *dry_run => plan_restore(drive, path, time_ns, &Baseline::Listing, *timeout).await,
+        Some(time_ns) => {
+            let marks = TreeMarks::create(drive, std::slice::from_ref(path), *timeout).await.context(path.clone())?;
+            plan_restore(drive, path, time_ns, &Baseline::Marks(marks), *timeout).await
+        }
         None => plan_undeletion(drive, path, *timeout).await,
     };
     let plan = plan.context(path.clone())?;

@@ -4,7 +4,7 @@ use anyhow::Result;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use meshdrive_client::HttpDrive;
-use meshdrive_client::trees::{StartTime, TreePlan, plan_restore};
+use meshdrive_client::trees::{Baseline, TreeMarks, TreePlan, plan_restore};
 use meshdrive_core::interface::{
     Attributes, Body, DEFAULT_TIMEOUT, Drive, DriveError, DriveResult, FileReader, ReadOptions, VersionInfo, WriteMode,
     WriteOptions,
@@ -116,10 +116,13 @@ async fn restore_refuses_a_file_that_is_saved_before_its_directory_is_listed() -
     ana.run_script("echo 1 | meshdrive put - job/plan").await?;
     let (drive, root) = (HttpDrive::from_data_directory(&fleet.peers[4].data_directory)?, "job".parse()?);
     let time_ns = jiff::Timestamp::now().as_nanosecond() as i64;
-    let mut planning = std::pin::pin!(plan_restore(&drive, &root, time_ns, StartTime::read_clock(), WAIT_TIMEOUT));
-    assert!(futures::poll!(&mut planning).is_pending());
+    ana.run_script("echo 1 | meshdrive put - other/levels").await?;
+    let baseline = Baseline::Marks(TreeMarks::create(&drive, std::slice::from_ref(&root), WAIT_TIMEOUT).await?);
     ben.run_script("echo 2 | meshdrive put --force - job/plan; echo 2 | meshdrive put - job/new").await?;
-    for step in planning.await?.get_steps() {
+    ben.run_script("meshdrive mv other job/moved").await?;
+    let plan = plan_restore(&drive, &root, time_ns, &baseline, WAIT_TIMEOUT).await?;
+    assert_eq!(plan.get_steps().len(), 4);
+    for step in plan.get_steps() {
         let result = step.apply_to(&drive, WriteOptions::default(), &|_| None).await;
         assert!(matches!(result, Err(DriveError::PreconditionRequired(_) | DriveError::PathConflict(_))), "{result:?}");
     }
@@ -133,7 +136,7 @@ async fn plan_fails_if_another_directory_replaces_its_root_before_the_listing() 
     let drive = HttpDrive::from_data_directory(&fleet.peers[4].data_directory)?;
     let root = drive.get_info(&"current".parse()?, ReadOptions::default()).await?;
     ana.run_script("meshdrive mv current previous; meshdrive mv next current").await?;
-    let result = TreePlan::for_copy(&drive, None, &root, StartTime::read_clock(), WAIT_TIMEOUT).await;
+    let result = TreePlan::for_copy(&drive, None, &root, WAIT_TIMEOUT).await;
     assert!(matches!(result, Err(DriveError::PathConflict(_))), "the plan deletes the files of another directory");
     Ok(())
 }
@@ -147,7 +150,7 @@ async fn restore_fails_instead_of_creating_a_directory_that_is_moved_away_meanwh
         ana.run_script(&format!("for name in plan raw/points; do echo 1 | meshdrive put - {root}/$name; done")).await?;
         let (path, time_ns) = (root.parse()?, jiff::Timestamp::now().as_nanosecond() as i64);
         ana.run_script(&format!("meshdrive rm -r {deletion}")).await?;
-        let plan = plan_restore(&drive, &path, time_ns, StartTime::read_clock(), WAIT_TIMEOUT).await?;
+        let plan = plan_restore(&drive, &path, time_ns, &Baseline::Listing, WAIT_TIMEOUT).await?;
         let (first_steps, later_steps) = plan.get_steps().split_at(first_count);
         for step in first_steps {
             step.apply_to(&drive, WriteOptions::default(), &|_| None).await?;

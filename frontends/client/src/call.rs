@@ -92,6 +92,7 @@ impl<'a> Call<'a> {
             file_id: options.file_key.map(FileId),
             moves: Some(options.moves).filter(|&moves| moves != MoveTracing::Ignore),
             newest_first: options.newest_first.then_some(true),
+            mark: options.mark,
         };
         self.with_query(&query).with_timeout(timeout)
     }

@@ -8,7 +8,7 @@ use async_trait::async_trait;
 use meshdrive_core::ids::FileKey;
 use meshdrive_core::interface::{
     Body, DirectoryPage, Drive, DriveError, DriveResult, DriveSpace, DriveStream, FileId, FileReader, FileSetPart,
-    HistoryPage, LeaseGrant, LeaseHolder, MoveRequest, PageRequest, PinStatus, ReadOptions, VersionInfo, VersionRef,
+    HistoryPage, LeaseGrant, LeaseHolder, MoveRequest, PageRequest, PinStatus, ReadOptions, TreeMark, VersionInfo, VersionRef,
     VersionStatus, WriteMode, WriteOptions,
 };
 use meshdrive_core::path::DrivePath;
@@ -75,6 +75,10 @@ impl Drive for Node {
 
     async fn remove_directory(&self, path: &DrivePath, options: WriteOptions) -> DriveResult<VersionInfo> {
         self.explain_result(self.services.remove_directory(path, options).await, WRITE_OUTCOME)
+    }
+
+    async fn mark_directory(&self, path: &DrivePath, timeout: Duration) -> DriveResult<TreeMark> {
+        self.explain_result(self.services.mark_directory(path, timeout).await, WRITE_OUTCOME)
     }
 
     async fn list_directory(

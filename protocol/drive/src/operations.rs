@@ -8,7 +8,7 @@ use futures::{StreamExt, TryStreamExt};
 use meshdrive_core::ids::FileKey;
 use meshdrive_core::interface::{
     Body, DirectoryPage, Drive, DriveError, DriveResult, DriveSpace, DriveStream, FileId, FileReader, FileSetPart,
-    HistoryPage, LeaseGrant, LeaseHolder, MoveRequest, PageRequest, PinStatus, ReadOptions, VersionInfo, VersionRef,
+    HistoryPage, LeaseGrant, LeaseHolder, MoveRequest, PageRequest, PinStatus, ReadOptions, TreeMark, VersionInfo, VersionRef,
     VersionStatus, WriteMode, WriteOptions,
 };
 use meshdrive_core::path::DrivePath;
@@ -108,6 +108,10 @@ impl Drive for Services {
 
     async fn remove_directory(&self, path: &DrivePath, options: WriteOptions) -> DriveResult<VersionInfo> {
         self.finish_save(path, self.namespace.remove_directory(path, options).await).await
+    }
+
+    async fn mark_directory(&self, path: &DrivePath, timeout: Duration) -> DriveResult<TreeMark> {
+        self.namespace.mark_directory(path, timeout).await
     }
 
     async fn list_directory(

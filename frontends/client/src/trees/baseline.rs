@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use meshdrive_core::interface::{DirectoryEntry, Etag, FileId, FileKind};
 
-use crate::trees::StartTime;
+use crate::trees::TreeMarks;
 
 /// Hexadecimal digits of a fingerprint.
 const FINGERPRINT_LENGTH: usize = 14;
@@ -12,24 +12,20 @@ const FINGERPRINT_LENGTH: usize = 14;
 /// The state of a tree that an operation applies to.
 #[derive(Clone)]
 pub enum Baseline {
-    /// What existed at this time.
-    Time(StartTime),
+    /// Whatever the operation lists. It serves a dry run, and a caller that compares the tree with its own listing.
+    Listing,
+    /// The entries that were not saved after these marks.
+    Marks(TreeMarks),
     /// The entries with these [fingerprints](crate::trees::TreePlan::list_fingerprints), which an earlier call has planned
-    /// to change. It depends on no clock.
+    /// to change.
     Plan(BTreeSet<String>),
-}
-
-impl From<StartTime> for Baseline {
-    fn from(start_time: StartTime) -> Self {
-        Self::Time(start_time)
-    }
 }
 
 impl Baseline {
     /// Makes each write that is based on `entry` fail, unless the entry belongs to this baseline.
     pub(super) fn protect_entry(&self, entry: &mut DirectoryEntry) {
         let is_later = match self {
-            Self::Time(start_time) => start_time.precedes_save(entry),
+            Self::Listing | Self::Marks(_) => entry.after_mark,
             Self::Plan(known) => {
                 compute_fingerprint(entry).is_none_or(|fingerprint| !known.contains(&fingerprint))
                     && !known.contains(&hash_description(entry))
@@ -44,6 +40,9 @@ impl Baseline {
 
 /// Identifies a version of a file, or a directory under any name, since a restore may rename it.
 pub(super) fn compute_fingerprint(entry: &DirectoryEntry) -> Option<String> {
+    if entry.after_mark {
+        return None;
+    }
     if entry.version.is_none() {
         return Some(hash_description(entry));
     }

@@ -1,6 +1,6 @@
 //! Compares a tree with its past, and plans the writes that undo the difference.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, future, stream};
@@ -52,7 +52,7 @@ pub async fn plan_restore(
     drive: &dyn Drive,
     root: &DrivePath,
     time_ns: i64,
-    baseline: impl Into<Baseline>,
+    baseline: &Baseline,
     timeout: Duration,
 ) -> DriveResult<TreePlan> {
     let options = build_quorum_options(timeout);
@@ -81,7 +81,7 @@ pub async fn plan_restore(
         let other_paths = (0..PART_COUNT).filter(|&index| index != name.index).map(|index| name.create_path(index));
         roots.extend(future::try_join_all(other_paths.map(read_part)).await?);
     }
-    compare_trees(drive, roots, Some(time_ns), &baseline.into(), options).await
+    compare_trees(drive, roots, Some(time_ns), baseline, options).await
 }
 
 async fn find_entry(drive: &dyn Drive, path: &DrivePath, options: ReadOptions) -> DriveResult<Option<VersionInfo>> {
@@ -95,12 +95,12 @@ async fn find_entry(drive: &dyn Drive, path: &DrivePath, options: ReadOptions) -
 pub async fn plan_deletion(
     drive: &dyn Drive,
     root: &DrivePath,
-    baseline: impl Into<Baseline>,
+    baseline: &Baseline,
     timeout: Duration,
 ) -> DriveResult<TreePlan> {
     let options = build_quorum_options(timeout);
     let root = EntryPair::from_versions(None, Some(drive.get_info(root, options).await?));
-    compare_trees(drive, vec![root], None, &baseline.into(), options).await
+    compare_trees(drive, vec![root], None, baseline, options).await
 }
 
 impl TreePlan {
@@ -109,7 +109,6 @@ impl TreePlan {
         drive: &dyn Drive,
         source: Option<&VersionInfo>,
         destination: &VersionInfo,
-        baseline: impl Into<Baseline>,
         timeout: Duration,
     ) -> DriveResult<Self> {
         let root = EntryPair {
@@ -117,7 +116,7 @@ impl TreePlan {
             past_directory_id: source.and_then(|source| source.directory_id.clone()),
             ..EntryPair::from_versions(Some(destination.clone()), Some(destination.clone()))
         };
-        compare_trees(drive, vec![root], None, &baseline.into(), build_quorum_options(timeout)).await
+        compare_trees(drive, vec![root], None, &Baseline::Listing, build_quorum_options(timeout)).await
     }
 
     /// Plans the writes that create `destination` as a copy of the directory `source`.
@@ -129,7 +128,7 @@ impl TreePlan {
     ) -> DriveResult<Self> {
         let copy = VersionInfo { path: destination.clone(), ..source.clone() };
         let root = EntryPair { past_path: Some(source.path.clone()), ..EntryPair::from_versions(Some(copy), None) };
-        compare_trees(drive, vec![root], None, &Baseline::Plan(BTreeSet::new()), build_quorum_options(timeout)).await
+        compare_trees(drive, vec![root], None, &Baseline::Listing, build_quorum_options(timeout)).await
     }
 }
 
@@ -167,7 +166,7 @@ async fn compare_trees(
         let id = directory.directory_id.as_ref().filter(|_| is_directory(directory.current.as_ref()));
         directory_ids.lock().extend(id.and_then(|id| Some((directory.path.fold(), id.parse().ok()?))));
         let (mut findings, mut directories) = (Vec::new(), Vec::new());
-        match list_children(drive, &directory, time_ns, options).await {
+        match list_children(drive, &directory, time_ns, baseline, options).await {
             Ok(children) => {
                 directories.extend(children.filter_map(|child| compare_entries(child, baseline, &mut findings)))
             }
@@ -245,19 +244,24 @@ async fn list_children(
     drive: &dyn Drive,
     parent: &EntryPair,
     time_ns: Option<i64>,
+    baseline: &Baseline,
     options: ReadOptions,
 ) -> DriveResult<impl Iterator<Item = EntryPair> + use<>> {
-    let list_entries = |path: Option<DrivePath>, at| async move {
+    let marks = if let Baseline::Marks(marks) = baseline { Some(marks).filter(|_| !parent.path.is_root()) } else { None };
+    let mark = marks.map(|marks| marks.find_mark(&parent.path));
+    let is_later = mark == Some(None) || parent.current.as_ref().is_some_and(|current| current.after_mark);
+    let list_entries = |path: Option<DrivePath>, at, mark| async move {
         let Some(path) = path else { return Ok(Vec::new()) };
-        list_tree(drive, path, false, ReadOptions { at, ..options }).try_collect().await
+        list_tree(drive, path, false, ReadOptions { at, mark, ..options }).try_collect().await
     };
     let (past_items, current_items) = future::try_join(
-        list_entries(parent.past_path.clone().filter(|_| is_directory(parent.past.as_ref())), time_ns),
-        list_entries(is_directory(parent.current.as_ref()).then(|| parent.path.clone()), None),
+        list_entries(parent.past_path.clone().filter(|_| is_directory(parent.past.as_ref())), time_ns, None),
+        list_entries(is_directory(parent.current.as_ref()).then(|| parent.path.clone()), None, mark.flatten()),
     )
     .await?;
     let mut pairs = BTreeMap::new();
-    for item in current_items {
+    for mut item in current_items {
+        item.entry.after_mark |= is_later;
         parent.directory_id.iter().try_for_each(|parent_id| item.check_parent(parent_id))?;
         let (key, directory_id) = (fold_name(&item.entry.name), item.entry.directory_id.clone());
         pairs.insert(

@@ -16,7 +16,7 @@ use meshdrive_core::path::DrivePath;
 use crate::retry_write;
 use crate::trees::restores::{build_quorum_options, convert_version};
 use crate::trees::walk::visit_concurrently;
-use crate::trees::{Baseline, StartTime, TreeChange, TreeEntry, TreePlan, list_tree, plan_restore, stream_history};
+use crate::trees::{Baseline, TreeChange, TreeEntry, TreeMarks, TreePlan, list_tree, plan_restore, stream_history};
 
 const MAX_CONCURRENT_HISTORIES: usize = 32;
 /// Deletions by one member with shorter pauses than this belong to one deletion of a tree.
@@ -64,7 +64,7 @@ pub async fn plan_undeletion(drive: &dyn Drive, root: &DrivePath, timeout: Durat
     let deletion = deletion.filter(|deletion| newest.deleted || deletion.is_directory_restored());
     let deletion = deletion.ok_or_else(build_error)?;
     if deletion.is_move() && deletion.removed.kind == FileKind::Directory {
-        return plan_before_move(drive, &deletion.tombstone, StartTime::read_clock().into(), options).await;
+        return plan_before_move(drive, &deletion.tombstone, &Baseline::Marks(TreeMarks::default()), options).await;
     }
     // What was deleted after a restore had begun stays deleted.
     let (start_ns, deletions) = find_deletion_run(drive, &deletion, newest.deleted, options).await?;
@@ -144,7 +144,7 @@ pub async fn plan_rest_of_undeletion(
     drive: &dyn Drive,
     root: &DrivePath,
     (file_id, version): (FileId, u64),
-    baseline: Baseline,
+    baseline: &Baseline,
     timeout: Duration,
 ) -> DriveResult<TreePlan> {
     let options = ReadOptions { deleted: true, ..build_quorum_options(timeout) };
@@ -189,7 +189,7 @@ async fn list_removed_ancestors(
 async fn plan_before_move(
     drive: &dyn Drive,
     tombstone: &VersionInfo,
-    baseline: Baseline,
+    baseline: &Baseline,
     options: ReadOptions,
 ) -> DriveResult<TreePlan> {
     let (root, time_ns) = (&tombstone.path, tombstone.saved_ns.saturating_sub(1));

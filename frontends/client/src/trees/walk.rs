@@ -85,6 +85,7 @@ pub(crate) fn visit_concurrently<Task, Item, Visit: Future<Output = (Vec<Item>, 
 /// Streams the entries of the directory `root`, and of every directory below it if `is_recursive`.
 ///
 /// A directory precedes its own entries, which are of one instant. An error concerns one directory or entry, and the stream continues after it.
+/// All below a directory with `after_mark` has it too, since a move may have brought it into the tree.
 pub fn list_tree(
     drive: &dyn Drive,
     root: DrivePath,
@@ -92,7 +93,7 @@ pub fn list_tree(
     options: ReadOptions,
 ) -> stream::BoxStream<'_, Result<TreeEntry, ListingError>> {
     let root_depth = root.iterate_names().count();
-    let list_directory = move |directory: DrivePath| async move {
+    let list_directory = move |(directory, is_after_mark): (DrivePath, bool)| async move {
         // A directory that was moved away leaves no entries, and a file of another directory may have its path.
         let may_be_file = options.deleted && directory.iterate_names().count() > root_depth;
         let entries = match list_all_entries(drive, &directory, options).await {
@@ -101,12 +102,13 @@ pub fn list_tree(
             Err(error) => return (vec![Err(ListingError { path: directory.to_string(), error })], Vec::new()),
         };
         let mut children = Vec::new();
-        let entries = Vec::from_iter(entries.into_iter().map(|entry| {
+        let entries = Vec::from_iter(entries.into_iter().map(|mut entry| {
+            entry.after_mark |= is_after_mark;
             let path = (directory.join(&entry.name))
                 .map_err(|error| ListingError { path: format!("{directory}/{}", entry.name), error: error.into() })?;
             // A listing with deleted entries gives a file the ID of the directory that had its name.
             if is_recursive && (entry.kind == FileKind::Directory || entry.directory_id.is_some()) {
-                children.push(path.clone());
+                children.push((path.clone(), entry.after_mark));
             }
             Ok(TreeEntry { path, entry })
         }));
@@ -114,6 +116,6 @@ pub fn list_tree(
     };
     // With deleted entries a name may appear twice, and one listing of its path covers both directories.
     let mut listed_paths = std::collections::HashSet::new();
-    let is_new = move |path: &DrivePath| !options.deleted || listed_paths.insert(path.fold());
-    visit_concurrently(root, list_directory, is_new).boxed()
+    let is_new = move |(path, _): &(DrivePath, bool)| !options.deleted || listed_paths.insert(path.fold());
+    visit_concurrently((root, false), list_directory, is_new).boxed()
 }

@@ -2,7 +2,7 @@
 
 use meshdrive_core::interface::{
     Attributes, Consistency, Etag, FileId, LeaseHolder, MemberInfo, MoveTracing, PartChange, PeerInfo, PinStatus, Role,
-    SyncStatus, VersionInfo,
+    SyncStatus, TreeMark, VersionInfo,
 };
 use meshdrive_core::path::DrivePath;
 use serde::{Deserialize, Serialize};
@@ -54,6 +54,8 @@ pub struct ReadQuery {
     pub moves: Option<MoveTracing>,
     /// Whether a history begins with the newest version.
     pub newest_first: Option<bool>,
+    /// From `/v1/marks`. A listing of the current entries sets `after_mark` in those whose writes have followed it.
+    pub mark: Option<TreeMark>,
 }
 
 /// Selects when a read begins to deliver.
@@ -69,6 +71,13 @@ pub struct StreamQuery {
 pub struct FileLocation {
     /// The path of the directory that holds the file.
     pub directory: DrivePath,
+}
+
+/// The mark of a directory.
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct MarkReply {
+    /// The parameter `mark` of a listing at or below the directory.
+    pub mark: TreeMark,
 }
 
 /// Selects one page of a listing.

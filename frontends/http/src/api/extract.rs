@@ -66,6 +66,7 @@ impl FromHead for ReadOptions {
             file_key: query.file_id.map(|file_id| file_id.0),
             moves: query.moves.unwrap_or_default(),
             newest_first: query.newest_first.unwrap_or(false),
+            mark: query.mark,
             timeout: Duration::from_head(head)?,
         })
     }

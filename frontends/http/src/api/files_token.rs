@@ -4,7 +4,7 @@ use axum::extract::Query;
 use axum::http::{Method, Uri};
 
 /// Any method is permitted at and below these paths.
-const FILE_ROUTES: [&str; 18] = [
+const FILE_ROUTES: [&str; 19] = [
     "/dav",
     "/web",
     "/v1/changes",
@@ -19,6 +19,7 @@ const FILE_ROUTES: [&str; 18] = [
     "/v1/info",
     "/v1/leases",
     "/v1/locations",
+    "/v1/marks",
     "/v1/moves",
     "/v1/restores",
     "/v1/trees",

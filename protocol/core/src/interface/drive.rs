@@ -11,7 +11,7 @@ use futures::stream::BoxStream;
 use crate::ids::FileKey;
 use crate::interface::{
     Body, Consistency, DirectoryPage, DriveError, DriveResult, DriveSpace, FileId, FileSetPart, HistoryPage,
-    LeaseGrant, LeaseHolder, MoveRequest, PageRequest, PinStatus, ReadOptions, VersionInfo, VersionRef, VersionStatus,
+    LeaseGrant, LeaseHolder, MoveRequest, PageRequest, PinStatus, ReadOptions, TreeMark, VersionInfo, VersionRef, VersionStatus,
     WriteMode, WriteOptions,
 };
 use crate::path::DrivePath;
@@ -91,6 +91,10 @@ pub trait Drive: Send + Sync {
 
     /// Removes the empty directory at `path`.
     async fn remove_directory(&self, path: &DrivePath, options: WriteOptions) -> DriveResult<VersionInfo>;
+
+    /// Marks the directory at `path`, so that a listing at or below it can tell each write that begins after this call.
+    /// It adds no version. The root directory cannot be marked.
+    async fn mark_directory(&self, path: &DrivePath, timeout: Duration) -> DriveResult<TreeMark>;
 
     /// Returns one page of the directory at `path`. Names are sorted within a page, but not across pages.
     async fn list_directory(

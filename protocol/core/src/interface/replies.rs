@@ -132,6 +132,9 @@ pub struct DirectoryEntry {
     /// The member who acquired a lease and has not released it. The lease may have expired.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub lease_member: Option<String>,
+    /// Whether the write of this version has followed the listing's `mark`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub after_mark: bool,
 }
 
 /// One page of a directory.

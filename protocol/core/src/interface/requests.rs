@@ -11,7 +11,7 @@ use utoipa::ToSchema;
 
 use crate::conflicts::Conflict;
 use crate::ids::{DirectoryId, FileKey};
-use crate::interface::{DriveStream, Etag, FileId};
+use crate::interface::{DriveStream, Etag, FileId, TreeMark};
 use crate::lineage::Lineage;
 use crate::path::DrivePath;
 
@@ -70,6 +70,8 @@ pub struct ReadOptions {
     pub moves: MoveTracing,
     /// Whether a history begins with the newest version.
     pub newest_first: bool,
+    /// A listing of the current entries sets `after_mark` in those whose writes have followed this mark.
+    pub mark: Option<TreeMark>,
     /// The longest wait without progress.
     pub timeout: Duration,
 }
@@ -86,6 +88,7 @@ impl Default for ReadOptions {
             file_key: None,
             moves: MoveTracing::Ignore,
             newest_first: false,
+            mark: None,
             timeout: DEFAULT_TIMEOUT,
         }
     }

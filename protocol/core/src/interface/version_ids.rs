@@ -9,7 +9,7 @@ use utoipa::openapi::{RefOr, Schema};
 use utoipa::{PartialSchema, ToSchema};
 
 use crate::epoch::EpochId;
-use crate::ids::{DirectoryId, FileKey, NameHash, Version};
+use crate::ids::{DirectoryId, FileKey, NameHash, Slot, Version};
 use crate::interface::DriveError;
 use crate::lineage::Ancestor;
 
@@ -142,6 +142,34 @@ impl fmt::Display for FileId {
     }
 }
 
+/// A record in the log of a directory. Each write below that directory which begins afterwards names it or a later one.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub struct TreeMark {
+    /// The log of the directory.
+    pub file_key: FileKey,
+    /// The slot of the record.
+    pub slot: Slot,
+}
+
+impl TryFrom<String> for TreeMark {
+    type Error = DriveError;
+
+    fn try_from(text: String) -> Result<Self, DriveError> {
+        let parse_parts = |(file_id, slot): (&str, &str)| {
+            Some(Self { file_key: file_id.parse::<FileId>().ok()?.0, slot: slot.parse().ok()? })
+        };
+        let build_error = || DriveError::InvalidRequest(format!("{text:?} is not a mark from /v1/marks"));
+        text.split_once('-').and_then(parse_parts).ok_or_else(build_error)
+    }
+}
+
+impl fmt::Display for TreeMark {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}-{}", self.file_key, self.slot)
+    }
+}
+
 macro_rules! implement_text_conversions {
     ($($name:ident),*) => {$(
         impl From<$name> for String {
@@ -164,7 +192,7 @@ impl fmt::Debug for $name {
     )*};
 }
 
-implement_text_conversions!(Etag, FileId);
+implement_text_conversions!(Etag, FileId, TreeMark);
 
 #[cfg(test)]
 mod tests {

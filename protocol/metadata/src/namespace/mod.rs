@@ -19,6 +19,7 @@ mod file_sets;
 mod histories;
 mod lease_breaking;
 mod leases;
+mod marks;
 mod moved_retries;
 mod moves;
 mod orphans;

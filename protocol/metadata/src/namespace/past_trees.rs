@@ -304,6 +304,7 @@ impl Namespace {
             conflict: info.conflict,
             lease_member: (listed.lease.filter(|_| time_ns.is_none()))
                 .map(|lease| self.get_member_and_peer_names(lease.holder).0),
+            after_mark: false,
         }))
     }
 }

@@ -1,5 +1,6 @@
 //! Reads versions and listings by path.
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::pin::pin;
 use std::str::FromStr;
@@ -10,11 +11,11 @@ use futures::future::{Either, pending, select};
 use futures::stream::FuturesUnordered;
 use meshdrive_core::ids::{DirectoryId, FileKey, NameHash, Version};
 use meshdrive_core::interface::{
-    Consistency, DirectoryPage, DriveError, DriveResult, FileKind, MoveTracing, PageRequest, ReadOptions, VersionInfo,
+    Consistency, DirectoryPage, DriveError, DriveResult, FileKind, MoveTracing, PageRequest, ReadOptions, TreeMark, VersionInfo,
 };
 use meshdrive_core::path::DrivePath;
 
-use crate::gossip::{EntryPage, ReadError, ReadPolicy, Visibility};
+use crate::gossip::{EntryPage, ListedEntry, ReadError, ReadPolicy, Visibility};
 use crate::namespace::confirmed_paths::build_moved_error;
 use crate::namespace::errors::{build_conflict, build_not_found, convert_read_error};
 use crate::namespace::resolution::{Component, Directory, Location, split_path};
@@ -83,6 +84,8 @@ pub struct Selection {
     pub moves: MoveTracing,
     /// Whether a history begins with the newest version.
     pub is_newest_first: bool,
+    /// The mark against which a listing of the current entries orders them.
+    pub mark: Option<TreeMark>,
 }
 
 impl From<ReadOptions> for Selection {
@@ -94,6 +97,7 @@ impl From<ReadOptions> for Selection {
             file_key: options.file_key,
             moves: options.moves,
             is_newest_first: options.newest_first,
+            mark: options.mark,
         }
     }
 }
@@ -375,7 +379,7 @@ impl Namespace {
         match selection.time_ns {
             Some(time_ns) => self.list_directory_at(path, page, (time_ns, selection.has_deleted), policy).await,
             None if selection.has_deleted => self.list_with_deleted(path, page, policy).await,
-            None => self.list_directory(path, page, policy).await,
+            None => self.list_current_entries(path, page, selection.mark, policy).await,
         }
     }
 
@@ -384,6 +388,16 @@ impl Namespace {
         &self,
         path: &DrivePath,
         page: &PageRequest,
+        policy: ReadPolicy,
+    ) -> DriveResult<DirectoryPage> {
+        self.list_current_entries(path, page, None, policy).await
+    }
+
+    async fn list_current_entries(
+        &self,
+        path: &DrivePath,
+        page: &PageRequest,
+        mark: Option<TreeMark>,
         policy: ReadPolicy,
     ) -> DriveResult<DirectoryPage> {
         let (cursor, length) = parse_page_request::<BoundCursor<DirectoryId, String>>(page)?;
@@ -403,7 +417,12 @@ impl Namespace {
                 return Err(build_moved_error(path));
             }
         };
-        let entries = self.describe_logs(page.entries, None, false, policy.timeout).await?;
+        let is_later = |listed: &&ListedEntry| {
+            mark.is_some_and(|mark| listed.entry.ancestry.follows_slot(mark.file_key, mark.slot))
+        };
+        let later_keys = BTreeSet::from_iter(page.entries.iter().filter(is_later).map(|listed| listed.file_key));
+        let mut entries = self.describe_logs(page.entries, None, false, policy.timeout).await?;
+        entries.iter_mut().for_each(|entry| entry.after_mark = later_keys.contains(&entry.file_id.0));
         Ok(DirectoryPage { entries, next_cursor: page.next.map(|after| format!("{directory_id}-{after}")) })
     }
 

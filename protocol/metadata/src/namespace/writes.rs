@@ -134,7 +134,8 @@ impl PendingWrite<'_> {
 
     /// Returns the directories that have led to the log of this write.
     pub fn build_ancestry(&self) -> Ancestry {
-        Ancestry::new(&self.location.ancestors, self.location.file_key.directory)
+        let get_slot = |file_key| self.namespace.heads.get_slot(LogId::File(file_key));
+        Ancestry::new(&self.location.ancestors, self.location.file_key.directory).with_slots(get_slot)
     }
 
     /// Returns whether an earlier call is known to have saved this write, so that its body needs no upload.

@@ -52,6 +52,7 @@ pub(crate) fn list_routes() -> Vec<UtoipaMethodRouter<Backend>> {
         routes!(writes::move_entry),
         routes!(directories::list_directory, directories::create_directory, directories::remove_directory),
         routes!(trees::search_tree, trees::restore_tree, trees::delete_tree),
+        routes!(trees::mark_directory),
         routes!(trees::list_changes),
         routes!(trees::get_deletion_start),
         routes!(conflicts::list_conflicts),

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::fmt::Display;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use meshdrive_client::trees::{Baseline, StartTime, TreeAction, TreePlan, TreeStep, stream_history};
+use meshdrive_client::trees::{Baseline, TreeAction, TreePlan, TreeStep, stream_history};
 use meshdrive_core::interface::{
     Consistency, DriveError, DriveResult, FileId, MoveTracing, ReadOptions, VersionInfo, WriteOptions,
 };
@@ -35,7 +35,9 @@ pub enum TreeOperation {
 #[derive(Serialize, Deserialize)]
 struct Note {
     operation: TreeOperation,
-    start_time: StartTime,
+    /// Distinguishes concurrent first calls.
+    #[serde(rename = "start_time")]
+    call_id: i64,
     /// The file ID and the version of the path before the first call, if it had one.
     root: Option<(FileId, u64)>,
     report: Option<Value>,
@@ -79,7 +81,7 @@ impl<'a> TreeRequest<'a> {
         options: &'a WriteOptions,
         operation: TreeOperation,
     ) -> DriveResult<Self> {
-        let note = Note { operation, start_time: StartTime::read_clock(), root: None, report: None, plan: None };
+        let note = Note { operation, call_id: rand::random(), root: None, report: None, plan: None };
         let mut request = Self { backend, path, options, note, is_retry: false };
         let Some(key) = &options.idempotency_key else { return Ok(request) };
         let Some(text) = backend.administration.read_request_note(path, options).await? else {
@@ -95,9 +97,9 @@ impl<'a> TreeRequest<'a> {
         }
     }
 
-    /// Returns the entries that this call may change.
+    /// Returns the entries that a retry may change. Without a stored plan, those are none.
     pub async fn read_baseline(&self) -> DriveResult<Baseline> {
-        let Some(plan) = &self.note.plan else { return Ok(self.note.start_time.into()) };
+        let Some(plan) = &self.note.plan else { return Ok(Baseline::Plan(BTreeSet::new())) };
         let read_page = |index| async move {
             let page = self.backend.administration.read_request_note(self.path, &self.derive_options(index)).await?;
             page.ok_or_else(|| DriveError::Unavailable(format!("page {index} of the first call's plan is missing")))
@@ -116,10 +118,10 @@ impl<'a> TreeRequest<'a> {
         }
     }
 
-    /// No header has a line break, so no client has the key of a page or step. The time separates concurrent first calls.
+    /// No header has a line break, so no client has the key of a page or step.
     fn derive_options(&self, suffix: impl Display) -> WriteOptions {
-        let start_time = serde_json::to_value(self.note.start_time).expect("a time is a number");
-        let idempotency_key = self.options.idempotency_key.as_ref().map(|key| format!("{key}\n{start_time}\n{suffix}"));
+        let call_id = self.note.call_id;
+        let idempotency_key = self.options.idempotency_key.as_ref().map(|key| format!("{key}\n{call_id}\n{suffix}"));
         WriteOptions { idempotency_key, timeout: self.options.timeout, ..WriteOptions::default() }
     }
 
@@ -211,7 +213,7 @@ impl<'a> TreeRequest<'a> {
         let text = self.backend.administration.read_request_note(self.path, self.options).await?;
         let stored = text.map(|text| serde_json::from_str::<Note>(&text));
         Ok(stored
-            .is_none_or(|note| note.is_ok_and(|note| note.start_time == self.note.start_time && note.report.is_none())))
+            .is_none_or(|note| note.is_ok_and(|note| note.call_id == self.note.call_id && note.report.is_none())))
     }
 
     /// Stores the `report` of a call that has succeeded whole.

@@ -4,13 +4,14 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::extract::State;
+use futures::future::{OptionFuture, join};
 use futures::{StreamExt, TryStreamExt};
 use jiff::Timestamp;
 use meshdrive_client::trees::{
-    Baseline, ChangeCursor, ChangeFilter, TreeAction, TreeChange, TreeEntry, TreePlan, find_deletion_start,
+    Baseline, ChangeCursor, ChangeFilter, TreeAction, TreeChange, TreeEntry, TreeMarks, TreePlan, find_deletion_start,
     plan_deletion, plan_rest_of_undeletion, plan_restore, plan_undeletion,
 };
-use meshdrive_client::wire::{ProblemDetails, ReadQuery};
+use meshdrive_client::wire::{MarkReply, ProblemDetails, ReadQuery};
 use meshdrive_core::interface::{Drive, DriveError, DriveResult, PageRequest, ReadOptions, VersionInfo, WriteOptions};
 use meshdrive_core::path::DrivePath;
 use serde::{Deserialize, Serialize};
@@ -177,6 +178,21 @@ pub async fn get_deletion_start(
     Ok(Json(DeletionStart { before: before.to_string() }))
 }
 
+/// Mark a directory
+///
+/// A listing with the mark tells each entry whose write began after this call. The directory gets no version.
+#[utoipa::path(
+    post, path = "/v1/marks/{path}", tag = "directories", params(("path" = String, Path)),
+    responses((status = OK, description = "The mark", body = MarkReply))
+)]
+pub async fn mark_directory(
+    State(backend): State<Backend>,
+    EntryPath(path): EntryPath,
+    Parsed(timeout): Parsed<Duration>,
+) -> ApiResult<Json<MarkReply>> {
+    Ok(Json(MarkReply { mark: backend.drive.mark_directory(&path, timeout).await? }))
+}
+
 /// Make a file or tree as it was, by new versions
 ///
 /// It deletes what was created since. Without `at`, it undoes the deletion of the path.
@@ -224,11 +240,18 @@ async fn change_tree(
     }
     options.idempotency_key.take_if(|_| is_dry_run && !stores_plan);
     let (request, plan, [earlier_restored_count, earlier_deleted_count]) = loop {
-        let mut request = TreeRequest::open(backend, path, &options, operation).await?;
+        // The marks wait for no other read, because a save that precedes them counts as part of the tree.
+        let marking = (!is_dry_run || stores_plan)
+            .then(|| TreeMarks::create(&*backend.drive, std::slice::from_ref(path), options.timeout));
+        let (marks, request) = join(OptionFuture::from(marking), TreeRequest::open(backend, path, &options, operation)).await;
+        let mut request = request?;
         if let Some(report) = request.take_report() {
             return Ok(Json(report));
         }
-        let baseline = request.read_baseline().await?;
+        let baseline = match request.is_retry {
+            true => request.read_baseline().await?,
+            false => marks.transpose()?.map_or(Baseline::Listing, Baseline::Marks),
+        };
         let plan = plan_call(&*backend.drive, &request, path, operation, &baseline, options.timeout).await?;
         let earlier_counts = request.count_earlier_changes(&plan, &baseline);
         if request.record_start(&plan).await? {
@@ -255,13 +278,13 @@ async fn plan_call(
 ) -> DriveResult<TreePlan> {
     let plan = match operation {
         TreeOperation::Restore { at: Some(time_ns) } => {
-            plan_restore(drive, path, time_ns, baseline.clone(), timeout).await
+            plan_restore(drive, path, time_ns, baseline, timeout).await
         }
         TreeOperation::Restore { at: None } => match request.get_first_root() {
-            Some(first_root) => plan_rest_of_undeletion(drive, path, first_root, baseline.clone(), timeout).await,
+            Some(first_root) => plan_rest_of_undeletion(drive, path, first_root, baseline, timeout).await,
             None => plan_undeletion(drive, path, timeout).await,
         },
-        TreeOperation::Delete => plan_deletion(drive, path, baseline.clone(), timeout).await,
+        TreeOperation::Delete => plan_deletion(drive, path, baseline, timeout).await,
     };
     let mut plan = match plan {
         // An earlier call has deleted the tree, but did not store its report.

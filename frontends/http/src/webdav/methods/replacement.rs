@@ -8,7 +8,7 @@ use std::collections::HashMap;
 use futures::StreamExt;
 use jiff::Timestamp;
 use meshdrive_client::insert_label;
-use meshdrive_client::trees::{StartTime, TreePlan, TreeStep};
+use meshdrive_client::trees::{TreePlan, TreeStep};
 use meshdrive_core::interface::{
     Attributes, Consistency, DEFAULT_TIMEOUT, DriveError, DriveResult, FileKind, ReadOptions, VersionInfo, WriteOptions,
 };
@@ -70,7 +70,7 @@ impl WebDav {
         members: &TreeListing,
     ) -> DavResult<()> {
         let (copied, root) = (request.is_recursive()?.then_some(source.get_existing()?), destination.get_existing()?);
-        let plan = TreePlan::for_copy(&*self.drive, copied, root, StartTime::read_clock(), DEFAULT_TIMEOUT).await?;
+        let plan = TreePlan::for_copy(&*self.drive, copied, root, DEFAULT_TIMEOUT).await?;
         self.check_unchanged_tree(destination, members).await?;
         self.apply_copy(request, &plan, &destination.path, members).await?;
         self.move_local_state(request, destination, None).await;

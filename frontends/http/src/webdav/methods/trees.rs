@@ -5,9 +5,9 @@ use std::collections::{HashMap, HashSet};
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryStreamExt};
 use meshdrive_client::Likelihood;
-use meshdrive_client::trees::{StartTime, TreeEntry, check_single_tree, list_tree};
+use meshdrive_client::trees::{TreeEntry, check_single_tree, list_tree};
 use meshdrive_core::interface::{
-    Consistency, DEFAULT_TIMEOUT, DriveError, DriveResult, Etag, FileKind, ReadOptions, VersionInfo, WriteOptions,
+    Consistency, DEFAULT_TIMEOUT, DriveError, DriveResult, Etag, FileKind, ReadOptions, TreeMark, VersionInfo, WriteOptions,
 };
 use meshdrive_core::path::DrivePath;
 
@@ -58,10 +58,14 @@ async fn visit_files<'a, F: Future<Output = DriveResult<()>>>(
 }
 
 impl WebDav {
+    /// Marks `root` and lists it. A file that is saved after the mark gets no etag.
+    async fn list_earlier_members(&self, root: &Resource) -> DriveResult<TreeListing> {
+        self.list_members(root, Some(self.drive.mark_directory(&root.path, DEFAULT_TIMEOUT).await?)).await
+    }
+
     /// Fails if another directory has replaced `root`, or one below it during the listing.
-    async fn list_members(&self, root: &Resource) -> DriveResult<TreeListing> {
-        let options = ReadOptions { consistency: Consistency::Latest, ..ReadOptions::default() };
-        let start_time = StartTime::read_clock();
+    async fn list_members(&self, root: &Resource, mark: Option<TreeMark>) -> DriveResult<TreeListing> {
+        let options = ReadOptions { consistency: Consistency::Latest, mark, ..ReadOptions::default() };
         let root_info = self.drive.get_info(&root.path, options).await?;
         if root_info.directory_id != root.get_existing()?.directory_id {
             return Err(DriveError::PathConflict(format!("another entry replaced /{} during this request", root.path)));
@@ -75,7 +79,7 @@ impl WebDav {
                 listing.directories.push((path, entry.etag));
             } else {
                 // Without an etag, the deletion of this file is refused.
-                let etag = entry.etag.filter(|_| !start_time.precedes_save(&entry));
+                let etag = entry.etag.filter(|_| !entry.after_mark);
                 let describe =
                     |etag| VersionInfo { path: path.clone(), file_id: entry.file_id, etag, ..Default::default() };
                 listing.files.push(Resource::new(&path, etag.map(describe)));
@@ -87,7 +91,7 @@ impl WebDav {
     /// Deletes nothing if a member may be newer than the client knows. Other members are deleted although one fails,
     /// as does one that was saved or locked after the listing.
     pub(super) async fn delete_tree(&self, request: &DavRequest, root: &Resource) -> DavResult<()> {
-        let TreeListing { files, directories, .. } = self.list_members(root).await?;
+        let TreeListing { files, directories, .. } = self.list_earlier_members(root).await?;
         self.check_tree_members(request, &files).await?;
         let mut errors = MemberErrors::default();
         visit_files(&files, &mut errors, |file| self.delete_tree_member(request, file)).await;
@@ -105,7 +109,7 @@ impl WebDav {
 
     /// Checks that [`Self::delete_tree`] would now delete every member of `root`, and returns them.
     pub(super) async fn check_tree_removal(&self, request: &DavRequest, root: &Resource) -> DavResult<TreeListing> {
-        let listing = self.list_members(root).await?;
+        let listing = self.list_earlier_members(root).await?;
         self.check_tree_members(request, &listing.files).await?;
         let mut errors = MemberErrors::default();
         visit_files(&listing.files, &mut errors, |file| self.check_lease(request, file)).await;
@@ -114,7 +118,7 @@ impl WebDav {
 
     /// Fails if `root` has a member that `earlier` lacks, or has in another version.
     pub(super) async fn check_unchanged_tree(&self, root: &Resource, earlier: &TreeListing) -> DavResult<()> {
-        let TreeListing { files, directories, .. } = self.list_members(root).await?;
+        let TreeListing { files, directories, .. } = self.list_members(root, None).await?;
         let etags: HashMap<_, _> = earlier.files.iter().map(|file| (file.path.as_str(), file.get_etag())).collect();
         let earlier_directories: HashSet<_> = earlier.directories.iter().collect();
         let is_changed =
