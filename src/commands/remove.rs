@@ -10,7 +10,8 @@ use indicatif::ProgressBar;
 use meshdrive_client::trees::{TreeMarks, check_single_tree};
 use meshdrive_client::{advance_base, retry_write};
 use meshdrive_core::interface::{
-    Attributes, Drive, DriveError, DriveResult, Etag, FileKind, FileSetPart, PartChange, ReadOptions, VersionInfo, WriteOptions,
+    Attributes, Drive, DriveError, DriveResult, Etag, FileKind, FileSetPart, PartChange, ReadOptions, VersionInfo,
+    WriteOptions,
 };
 use meshdrive_core::path::DrivePath;
 
@@ -49,7 +50,8 @@ pub async fn remove_paths(session: &Session, arguments: RemoveArguments) -> Resu
     let mut failures = Failures::new(session.format);
     // Everything is looked up before the first deletion, so that a version saved meanwhile is not deleted.
     let roots = if arguments.recursive { &arguments.paths[..] } else { &[] };
-    let marks = stream::iter(roots).map(|root| TreeMarks::create(&session.drive, std::slice::from_ref(root), session.timeout));
+    let marks =
+        stream::iter(roots).map(|root| TreeMarks::create(&session.drive, std::slice::from_ref(root), session.timeout));
     let mut marks = marks.buffered(MAX_CONCURRENT_MARKS).collect::<Vec<_>>().await.into_iter();
     let mut removals = Vec::new();
     // An argument may lie below another one.
@@ -95,7 +97,12 @@ impl Removal {
 }
 
 /// `marks` is present with `--recursive`.
-async fn plan_removal(session: &Session, arguments: &RemoveArguments, path: &DrivePath, marks: Option<DriveResult<TreeMarks>>) -> Result<Removal> {
+async fn plan_removal(
+    session: &Session,
+    arguments: &RemoveArguments,
+    path: &DrivePath,
+    marks: Option<DriveResult<TreeMarks>>,
+) -> Result<Removal> {
     let marks = marks.transpose().context(path.clone())?;
     let info = match arguments.base {
         Some(version) => session.get_version(path, Some(version)).await,
@@ -105,7 +112,8 @@ async fn plan_removal(session: &Session, arguments: &RemoveArguments, path: &Dri
     if let Some(marks) = marks.filter(|_| !removal.is_file()) {
         let build_error = || DriveError::PathConflict("not deleted: it was created after this command started".into());
         let mark = Some(marks.find_mark(path).ok_or_else(build_error).context(path.clone())?);
-        let entries = list_tree(&session.drive, path.clone(), true, ReadOptions { mark, ..session.create_quorum_read_options() });
+        let entries =
+            list_tree(&session.drive, path.clone(), true, ReadOptions { mark, ..session.create_quorum_read_options() });
         let members: Vec<_> = entries.collect().await;
         check_single_tree(&removal.info, members.iter().flatten()).context(path.clone())?;
         removal.members = Some(members);
@@ -208,7 +216,10 @@ async fn empty_directory(
 ) -> Result<()> {
     let check_mark = |listed: &TreeEntry| {
         if listed.entry.after_mark {
-            let detail = format!("not deleted: the save of {} reached this tree after this command started", listed.entry.member);
+            let detail = format!(
+                "not deleted: the save of {} reached this tree after this command started",
+                listed.entry.member
+            );
             return Err(DriveError::PathConflict(detail)).context(listed.path.clone());
         }
         Ok(())

@@ -7,7 +7,8 @@ use indicatif::ProgressBar;
 use meshdrive_client::retry_write;
 use meshdrive_client::shapefile::{PartName, PartRestore, ShapefileRestore};
 use meshdrive_client::trees::{
-    Baseline, TreeMarks, TreeStep, build_expired_error, plan_restore, plan_undeletion, restore_ancestors, stream_history,
+    Baseline, TreeMarks, TreeStep, build_expired_error, plan_restore, plan_undeletion, restore_ancestors,
+    stream_history,
 };
 use meshdrive_core::interface::{
     Drive, DriveError, DriveResult, FileKind, MoveTracing, ReadOptions, VersionInfo, WriteOptions,

@@ -11,8 +11,8 @@ use futures::{StreamExt, stream};
 use meshdrive_core::ids::FileKey;
 use meshdrive_core::interface::{
     Attributes, Body, DirectoryPage, Drive, DriveError, DriveResult, DriveSpace, DriveStream, FileId, FileKind,
-    FileReader, FileSetPart, HistoryPage, LeaseGrant, LeaseHolder, MoveRequest, PageRequest, PinStatus, ReadOptions, TreeMark,
-    VersionInfo, VersionRef, VersionStatus, WriteMode, WriteOptions,
+    FileReader, FileSetPart, HistoryPage, LeaseGrant, LeaseHolder, MoveRequest, PageRequest, PinStatus, ReadOptions,
+    TreeMark, VersionInfo, VersionRef, VersionStatus, WriteMode, WriteOptions,
 };
 use meshdrive_core::path::DrivePath;
 use reqwest::Method;
@@ -22,8 +22,8 @@ use crate::call::{Call, create_lost_reply_error};
 use crate::reader::HttpFileReader;
 use crate::request_body::{encode_edit, encode_file_set};
 use crate::wire::{
-    ERROR_EVENT, EmptyReply, EventQuery, FileLocation, LeaseQuery, LeaseState, MarkReply, PatchQuery, PinList, ProblemDetails,
-    VersionList, VersionQuery, VersionStatusReply,
+    ERROR_EVENT, EmptyReply, EventQuery, FileLocation, LeaseQuery, LeaseState, MarkReply, PatchQuery, PinList,
+    ProblemDetails, VersionList, VersionQuery, VersionStatusReply,
 };
 
 #[async_trait]
@@ -125,7 +125,7 @@ impl Drive for HttpDrive {
 
     async fn mark_directory(&self, path: &DrivePath, timeout: Duration) -> DriveResult<TreeMark> {
         let call = Call::for_path(self, Method::POST, "marks", path).with_timeout(timeout);
-Ok(call.receive_json::<MarkReply>().await?.mark)
+        Ok(call.receive_json::<MarkReply>().await?.mark)
     }
 
     async fn list_directory(

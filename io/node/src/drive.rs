@@ -8,8 +8,8 @@ use async_trait::async_trait;
 use meshdrive_core::ids::FileKey;
 use meshdrive_core::interface::{
     Body, DirectoryPage, Drive, DriveError, DriveResult, DriveSpace, DriveStream, FileId, FileReader, FileSetPart,
-    HistoryPage, LeaseGrant, LeaseHolder, MoveRequest, PageRequest, PinStatus, ReadOptions, TreeMark, VersionInfo, VersionRef,
-    VersionStatus, WriteMode, WriteOptions,
+    HistoryPage, LeaseGrant, LeaseHolder, MoveRequest, PageRequest, PinStatus, ReadOptions, TreeMark, VersionInfo,
+    VersionRef, VersionStatus, WriteMode, WriteOptions,
 };
 use meshdrive_core::path::DrivePath;
 

@@ -32,7 +32,8 @@ impl TreeMarks {
                 result => result.map(|mark| Some((path.fold(), mark))),
             }
         };
-        let marks: Vec<_> = stream::iter(paths).map(mark_path).buffer_unordered(MAX_CONCURRENT_MARKS).try_collect().await?;
+        let marks: Vec<_> =
+            stream::iter(paths).map(mark_path).buffer_unordered(MAX_CONCURRENT_MARKS).try_collect().await?;
         Ok(Self(marks.into_iter().flatten().collect()))
     }
 

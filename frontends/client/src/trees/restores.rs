@@ -247,7 +247,8 @@ async fn list_children(
     baseline: &Baseline,
     options: ReadOptions,
 ) -> DriveResult<impl Iterator<Item = EntryPair> + use<>> {
-    let marks = if let Baseline::Marks(marks) = baseline { Some(marks).filter(|_| !parent.path.is_root()) } else { None };
+    let marks =
+        if let Baseline::Marks(marks) = baseline { Some(marks).filter(|_| !parent.path.is_root()) } else { None };
     let mark = marks.map(|marks| marks.find_mark(&parent.path));
     let is_later = mark == Some(None) || parent.current.as_ref().is_some_and(|current| current.after_mark);
     let list_entries = |path: Option<DrivePath>, at, mark| async move {

@@ -11,8 +11,8 @@ use futures::stream::BoxStream;
 use crate::ids::FileKey;
 use crate::interface::{
     Body, Consistency, DirectoryPage, DriveError, DriveResult, DriveSpace, FileId, FileSetPart, HistoryPage,
-    LeaseGrant, LeaseHolder, MoveRequest, PageRequest, PinStatus, ReadOptions, TreeMark, VersionInfo, VersionRef, VersionStatus,
-    WriteMode, WriteOptions,
+    LeaseGrant, LeaseHolder, MoveRequest, PageRequest, PinStatus, ReadOptions, TreeMark, VersionInfo, VersionRef,
+    VersionStatus, WriteMode, WriteOptions,
 };
 use crate::path::DrivePath;
 

@@ -11,7 +11,8 @@ use futures::future::{Either, pending, select};
 use futures::stream::FuturesUnordered;
 use meshdrive_core::ids::{DirectoryId, FileKey, NameHash, Version};
 use meshdrive_core::interface::{
-    Consistency, DirectoryPage, DriveError, DriveResult, FileKind, MoveTracing, PageRequest, ReadOptions, TreeMark, VersionInfo,
+    Consistency, DirectoryPage, DriveError, DriveResult, FileKind, MoveTracing, PageRequest, ReadOptions, TreeMark,
+    VersionInfo,
 };
 use meshdrive_core::path::DrivePath;
 

@@ -60,6 +60,8 @@ pub enum Rule {
     RosterLeasesEnd,
     /// P5: a removed peer has no later key, and a removed or demoted member writes nothing under one.
     RevocationHolds,
+    /// P5: no two versions under different drive keys have an object in common.
+    ObjectsHaveOneKey,
     /// P1: 3 peers besides the writer have synced a saved record and its key grants, and 3 such hosts its content.
     SavesAreReplicated,
     /// An acceptor whose vote is its receipt has synced the content and a replica reference on it.

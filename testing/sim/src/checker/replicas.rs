@@ -10,7 +10,7 @@ use meshdrive_core::content::{Content, Holder, REPLICA_COUNT, StripeSet, TreeRoo
 use meshdrive_core::content_tree::list_children;
 use meshdrive_core::entry::Entry;
 use meshdrive_core::environment::Table;
-use meshdrive_core::ids::{BootId, FileKey, ObjectId, PeerId, Version};
+use meshdrive_core::ids::{BootId, FileKey, KeyVersion, ObjectId, PeerId, Version};
 use meshdrive_core::record::{LogId, SignedRecord};
 use meshdrive_core::roster::{PeerKind, Roster};
 use meshdrive_store::{ChunkStore, Retention};
@@ -37,6 +37,8 @@ pub struct Replicas {
     signatures: BTreeMap<(FileKey, Version), [u8; 64]>,
     /// When each version took effect.
     start_times: BTreeMap<(FileKey, Version), Duration>,
+    /// The key of the versions that refer to each object.
+    object_keys: BTreeMap<ObjectId, KeyVersion>,
     /// The newest expired version of each file.
     expired_versions: BTreeMap<FileKey, Version>,
     /// The decisions of expiries that have not been compared with the retention period yet, with their times.
@@ -136,6 +138,26 @@ impl Model {
     fn find_lost_object(&self, root: TreeRoot) -> Option<ObjectId> {
         let children = self.peers.iter().find_map(|&peer| self.read_children(peer, root, Retention::Replica));
         children.map_or(Some(root.id), |children| children.into_iter().find_map(|child| self.find_lost_object(child)))
+    }
+
+    /// Checks the objects of `entry`, which takes effect, against those of all earlier versions of any file.
+    pub(super) fn check_object_keys(&mut self, file_key: FileKey, entry: &Entry) -> CheckResult {
+        let (version, key_version) = (entry.version, entry.manifest.key_version);
+        let mut objects = Vec::from_iter(entry.content.iter().map(|content| content.root));
+        while let Some(object) = objects.pop() {
+            let earlier_key = *self.replicas.object_keys.entry(object.id).or_insert(key_version);
+            ensure!(
+                earlier_key == key_version,
+                ObjectsHaveOneKey,
+                "version {version} of {file_key:?} has key {key_version}, and object {} of key {earlier_key}",
+                object.id
+            );
+            let mut pages = self.peers.iter().filter(|_| object.height > 0);
+            objects.extend(
+                pages.find_map(|&peer| self.read_children(peer, object, Retention::Replica)).unwrap_or_default(),
+            );
+        }
+        Ok(())
     }
 
     fn list_references(&self, peer: PeerId) -> impl Iterator<Item = ReplicaReference> {

@@ -218,6 +218,7 @@ impl Model {
                 "version {version} of {file_key:?} has {count} receipts"
             );
         }
+        self.check_object_keys(file_key, entry)?;
         self.replicas.add_version(file_key, version, self.world.get_time());
         self.add_request_id(file_key, entry.request_id)?;
         self.mark_applied(entry.request_id)?;

@@ -212,8 +212,7 @@ impl<'a> TreeRequest<'a> {
         self.add_note(START_NOTE).await?;
         let text = self.backend.administration.read_request_note(self.path, self.options).await?;
         let stored = text.map(|text| serde_json::from_str::<Note>(&text));
-        Ok(stored
-            .is_none_or(|note| note.is_ok_and(|note| note.call_id == self.note.call_id && note.report.is_none())))
+        Ok(stored.is_none_or(|note| note.is_ok_and(|note| note.call_id == self.note.call_id && note.report.is_none())))
     }
 
     /// Stores the `report` of a call that has succeeded whole.

@@ -243,7 +243,8 @@ async fn change_tree(
         // The marks wait for no other read, because a save that precedes them counts as part of the tree.
         let marking = (!is_dry_run || stores_plan)
             .then(|| TreeMarks::create(&*backend.drive, std::slice::from_ref(path), options.timeout));
-        let (marks, request) = join(OptionFuture::from(marking), TreeRequest::open(backend, path, &options, operation)).await;
+        let (marks, request) =
+            join(OptionFuture::from(marking), TreeRequest::open(backend, path, &options, operation)).await;
         let mut request = request?;
         if let Some(report) = request.take_report() {
             return Ok(Json(report));
@@ -277,9 +278,7 @@ async fn plan_call(
     timeout: Duration,
 ) -> DriveResult<TreePlan> {
     let plan = match operation {
-        TreeOperation::Restore { at: Some(time_ns) } => {
-            plan_restore(drive, path, time_ns, baseline, timeout).await
-        }
+        TreeOperation::Restore { at: Some(time_ns) } => plan_restore(drive, path, time_ns, baseline, timeout).await,
         TreeOperation::Restore { at: None } => match request.get_first_root() {
             Some(first_root) => plan_rest_of_undeletion(drive, path, first_root, baseline, timeout).await,
             None => plan_undeletion(drive, path, timeout).await,

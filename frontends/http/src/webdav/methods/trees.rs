@@ -7,7 +7,8 @@ use futures::{StreamExt, TryStreamExt};
 use meshdrive_client::Likelihood;
 use meshdrive_client::trees::{TreeEntry, check_single_tree, list_tree};
 use meshdrive_core::interface::{
-    Consistency, DEFAULT_TIMEOUT, DriveError, DriveResult, Etag, FileKind, ReadOptions, TreeMark, VersionInfo, WriteOptions,
+    Consistency, DEFAULT_TIMEOUT, DriveError, DriveResult, Etag, FileKind, ReadOptions, TreeMark, VersionInfo,
+    WriteOptions,
 };
 use meshdrive_core::path::DrivePath;
 
