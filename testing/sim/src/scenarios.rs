@@ -1,5 +1,6 @@
 //! Scripted schedules for races that random schedules meet too rarely.
 
+mod backups;
 mod cold_start;
 mod content;
 mod contention;
@@ -81,9 +82,9 @@ fn separate_sites(simulation: &Simulation, cluster: &Cluster) {
     simulation.run_for(DEFAULT_TIMEOUT);
 }
 
-fn start_topology(simulation: &Simulation, topology: Topology) -> Arc<Cluster> {
+fn build_plan(topology: Topology) -> Plan {
     let (latency, workload_deadline) = (Duration::from_millis(10), Duration::ZERO);
-    let plan = Plan {
+    Plan {
         profile: PROFILES[0],
         topology,
         latency,
@@ -91,8 +92,11 @@ fn start_topology(simulation: &Simulation, topology: Topology) -> Arc<Cluster> {
         workload_deadline,
         expendable_server: None,
         max_body_length: 100,
-    };
-    let cluster = Cluster::start(simulation.get_world(), plan);
+    }
+}
+
+fn start_topology(simulation: &Simulation, topology: Topology) -> Arc<Cluster> {
+    let cluster = Cluster::start(simulation.get_world(), build_plan(topology));
     simulation.run_for(DEFAULT_TIMEOUT);
     cluster
 }

@@ -360,6 +360,15 @@ pub struct ReadVersions {
     pub epoch: EpochId,
 }
 
+/// The reply to [`ReadVersions`].
+#[derive(Default, Serialize, Deserialize)]
+pub struct VersionPage {
+    /// In ascending order.
+    pub entries: Vec<Entry>,
+    /// The intents for those versions whose successor, which shows the outcome, is in a gap of the receiver's history.
+    pub open_intents: Vec<SignedRecord>,
+}
+
 /// Asks a server whether a transaction has committed, if it knows that. The metadata service answers.
 #[derive(Serialize, Deserialize)]
 pub struct ReadOutcome(pub TransactionId);
@@ -383,7 +392,7 @@ define_requests! {
     ABANDON, Control: Abandon => ();
     KNOWN_INCARNATIONS, Control: KnownIncarnations => ();
     READ_RECORDS, Interactive: ReadRecords => Vec<RecordPage>;
-    READ_VERSIONS, Interactive: ReadVersions => Vec<Entry>;
+    READ_VERSIONS, Interactive: ReadVersions => VersionPage;
     READ_OUTCOME, Interactive: ReadOutcome => Option<bool>;
 }
 

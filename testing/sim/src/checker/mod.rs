@@ -93,6 +93,8 @@ pub enum Rule {
     Recovery,
     /// A save stays in the history unless a quorum is rolled back after it began.
     SavesOutlastRestores,
+    /// A restore from backups of one instant keeps each earlier save from which the new head descends.
+    BackupsKeepSaves,
     /// All heads of a log that peers have in one epoch are on one hash chain.
     EpochsHaveOneHistory,
     /// A head that a peer drops is in the history, or is handed over as undone.

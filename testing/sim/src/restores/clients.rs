@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use meshdrive_core::codec::{hash_value, truncate_hash};
+use meshdrive_core::entry::Entry;
 use meshdrive_core::ids::{FileKey, PeerId, RequestId, ShardId};
 use meshdrive_core::interface::{Consistency, DEFAULT_TIMEOUT, MoveRequest, WriteMode, WriteOptions};
 use meshdrive_core::path::DrivePath;
@@ -167,6 +168,15 @@ async fn run_call<T: Send + 'static, F: Future<Output = Result<T, String>> + Sen
     cluster.world.spawn_on(peer, operation(call)).await.map_err(|_| format!("peer {peer} has restarted"))?
 }
 
+/// Returns whether `entry` is the version with its number in the history of `file_key`.
+async fn has_version(cluster: &Cluster, file_key: FileKey, entry: Option<&Entry>) -> bool {
+    let version = entry.map_or(0, |entry| entry.version);
+    let read = async move |services: Arc<Services>| {
+        services.consensus.reader.read_versions(file_key, version..=version, DEFAULT_TIMEOUT).await
+    };
+    cluster.run_on_peer(ADMIN_PEER, read).await.and_then(Result::ok).unwrap_or_default().first() == entry
+}
+
 /// Checks that all peers reach one roster and the same versions, that those have every save, and that saves go on.
 pub async fn verify_convergence(cluster: &Arc<Cluster>, history: &Arc<HistoryChecker>) -> CheckResult {
     let peers = Vec::from_iter((0..cluster.plan.topology.get_joining_peer().0).map(PeerId));
@@ -181,18 +191,23 @@ pub async fn verify_convergence(cluster: &Arc<Cluster>, history: &Arc<HistoryChe
     let Some(services) = cluster.get_services(ADMIN_PEER) else { return Ok(()) };
     for file_key in file_keys {
         let head = services.heads.get_head(LogId::File(file_key));
-        let dropped = history.history.lock().list_dropped_records(file_key, get_position(head.as_deref()));
+        let head = get_position(head.as_deref());
+        let dropped = history.history.lock().list_dropped_records(file_key, head);
         for (peer, record) in dropped {
             // The history keeps a record whose successors up to the head are lost, so it need not be an ancestor.
-            let versions = record.get_version()..=record.get_version();
-            let read = async move |services: Arc<Services>| {
-                services.consensus.reader.read_versions(file_key, versions, DEFAULT_TIMEOUT).await
-            };
-            let entries = cluster.run_on_peer(ADMIN_PEER, read).await.and_then(Result::ok).unwrap_or_default();
             ensure!(
-                entries.first() == record.entry.as_ref(),
+                has_version(cluster, file_key, record.entry.as_ref()).await,
                 UndoneHeadsAreHandedOver,
                 "peer {peer} has dropped slot {} of {file_key:?} silently",
+                record.slot
+            );
+        }
+        let stored_saves = history.history.lock().list_stored_ancestors(file_key, head);
+        for record in stored_saves {
+            ensure!(
+                has_version(cluster, file_key, record.list_new_entries().pop()).await,
+                BackupsKeepSaves,
+                "the history omits the save in slot {} of {file_key:?}",
                 record.slot
             );
         }

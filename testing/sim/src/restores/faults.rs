@@ -1,13 +1,14 @@
 //! Backups, restores, and the faults around them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use meshdrive_core::ids::PeerId;
+use meshdrive_core::ids::{FileKey, PeerId};
 use meshdrive_simenv::{NetworkFaults, Verdict, World};
 use parking_lot::Mutex;
 
 use super::HistoryChecker;
+use super::history::Position;
 use crate::Services;
 use crate::cluster::{Backup, Cluster};
 use crate::faults::FlowFaults;
@@ -29,8 +30,15 @@ struct Injector {
     cluster: Arc<Cluster>,
     history: Arc<HistoryChecker>,
     peers: Vec<PeerId>,
-    /// Each has a disk of every peer.
-    backups: Mutex<Vec<BTreeMap<PeerId, Backup>>>,
+    backups: Mutex<Vec<FleetBackup>>,
+}
+
+#[derive(Clone)]
+struct FleetBackup {
+    /// Has a disk of every peer.
+    disks: BTreeMap<PeerId, Backup>,
+    /// The saves that `disks` must have. It is empty unless they are all current.
+    saves: BTreeSet<(FileKey, Position)>,
 }
 
 /// Injects faults until the workload's deadline, and then ends them.
@@ -66,12 +74,15 @@ impl Injector {
     /// Some disks of a backup are older than the others.
     fn create_backup(&self) {
         let (cluster, mut backups) = (&self.cluster, self.backups.lock());
+        let mut is_current = self.history.history.lock().has_no_rollbacks();
         let select_disk = |&peer: &PeerId| {
             let previous = backups.last().filter(|_| cluster.world.generate_bool(0.15));
-            (peer, previous.map_or_else(|| cluster.create_backup(peer), |backup| backup[&peer].clone()))
+            is_current &= previous.is_none();
+            (peer, previous.map_or_else(|| cluster.create_backup(peer), |backup| backup.disks[&peer].clone()))
         };
-        let backup = self.peers.iter().map(select_disk).collect();
-        backups.push(backup);
+        let disks = self.peers.iter().map(select_disk).collect();
+        let saves = if is_current { self.history.history.lock().stored_saves.clone() } else { BTreeSet::new() };
+        backups.push(FleetBackup { disks, saves });
     }
 
     fn inject_fault(self: &Arc<Self>, fault: Fault) {
@@ -84,7 +95,7 @@ impl Injector {
             Fault::Rollback if self.history.history.lock().exceeds_fault_bound(&cluster.find_newest_roster(), peer) => {
             }
             Fault::Rollback => {
-                let backup = world.generate_choice(&self.backups.lock()).remove(&peer);
+                let backup = world.generate_choice(&self.backups.lock()).disks.remove(&peer);
                 self.restore_peer(peer, backup.filter(|_| world.generate_bool(0.8)), world.generate_bool(0.5));
                 cluster.checker.add_count("old or empty disks", 1);
             }
@@ -107,7 +118,10 @@ impl Injector {
         let (restored, has_roster_file) =
             (world.generate_sample(&servers, servers.len() - spared_count), world.generate_bool(0.5));
         cluster.checker.add_count("restores of most servers", 1);
-        for (peer, disk) in backup {
+        let mut saves = backup.saves;
+        // A server that is not restored may be the only one left with a save.
+        saves.retain(|save| spared_count == 0 || self.history.history.lock().stored_saves.contains(save));
+        for (peer, disk) in backup.disks {
             if restored.contains(&peer) || !servers.contains(&peer) && world.generate_bool(0.1) {
                 self.restore_peer(peer, Some(disk), has_roster_file);
                 continue;
@@ -120,6 +134,7 @@ impl Injector {
             }
             self.schedule_revival(peer, 15.0);
         }
+        self.history.history.lock().stored_saves = saves;
     }
 
     fn restore_peer(self: &Arc<Self>, peer: PeerId, backup: Option<Backup>, has_roster_file: bool) {

@@ -33,6 +33,8 @@ pub struct History {
     rolled_back_servers: BTreeSet<PeerId>,
     /// The highest record of each log whose save began after the last restore.
     saved_records: BTreeMap<FileKey, Position>,
+    /// The saves that the servers' disks must have, also if they are from a backup.
+    pub stored_saves: BTreeSet<(FileKey, Position)>,
     /// The highest head of each log that a peer has had in each epoch.
     epoch_tips: BTreeMap<(EpochId, FileKey), Position>,
     /// The heads that each peer has had since its start, without their ancestors and those that it has handed over.
@@ -65,8 +67,14 @@ impl History {
         if self.exceeds_fault_bound(roster, server) {
             self.restore_count += 1;
             self.saved_records.clear();
+            self.stored_saves.clear();
         }
         self.rolled_back_servers.insert(server);
+    }
+
+    /// Returns whether each server has caught up since it lost state.
+    pub fn has_no_rollbacks(&self) -> bool {
+        self.rolled_back_servers.is_empty()
     }
 
     pub fn remove_rollback(&mut self, server: PeerId) {
@@ -92,8 +100,15 @@ impl History {
                 saved.0
             );
             self.saved_records.insert(file_key, saved.max(position));
+            self.stored_saves.insert((file_key, position));
         }
         Ok(())
+    }
+
+    /// Returns the records of `stored_saves` from which `head` of `file_key` descends.
+    pub fn list_stored_ancestors(&self, file_key: FileKey, head: Position) -> Vec<Record> {
+        let saves = self.stored_saves.iter().filter(|&&(key, save)| key == file_key && self.is_ancestor(save, head));
+        saves.map(|(_, (_, hash))| self.records[hash].clone()).collect()
     }
 
     /// Checks `head`, which a quorum has shown after the save of `saved`.

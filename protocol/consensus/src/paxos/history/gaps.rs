@@ -81,6 +81,23 @@ impl History {
         Ok(())
     }
 
+    /// Stores `record` if this peer lacks its slot below the head, and neither adjacent record contradicts it.
+    pub fn add_missing_record(&self, record: &SignedRecord) -> Result<(), Rejection> {
+        let Some(file_key) = record.get_file_key() else { return Ok(()) };
+        let [parent, existing, child] =
+            [record.slot - 1, record.slot, record.slot + 1].map(|slot| self.get_record(file_key, slot));
+        if existing.is_some()
+            || parent.is_some_and(|parent| parent.compute_hash() != record.previous_hash)
+            || child.is_some_and(|child| child.previous_hash != record.compute_hash())
+        {
+            return Ok(());
+        }
+        let page = RecordPage { records: vec![record.clone()], is_truncated: false };
+        let mut gaps = self.database.scan_prefix::<SlotRange>(GAPS, &self.encode_key(file_key, &[]), None, usize::MAX);
+        gaps.retain(|(_, gap)| gap.slots.contains(&record.slot));
+        gaps.iter().try_for_each(|(_, gap)| self.fill_gap(gap, &page))
+    }
+
     /// Adds to `batch` what follows from a head at `head_slot` that may not descend from the records of `file_key` here.
     ///
     /// The slots below it become a gap, so their records are replaced by those of other acceptors.

@@ -20,7 +20,7 @@ use meshdrive_roster::RosterStore;
 use tokio::sync::Semaphore;
 
 use crate::heads::HeadStore;
-use crate::paxos::messages::{ReadRecords, ReadVersions, RecordPage, SlotRange};
+use crate::paxos::messages::{ReadRecords, ReadVersions, RecordPage, SlotRange, VersionPage};
 
 /// Maps a shard, a file key and a slot to the decided [`SignedRecord`].
 const RECORDS: Table = Table(33);
@@ -188,7 +188,11 @@ impl History {
             if has_epoch { this.read_pages(&ranges) } else { Vec::new() }
         });
         self.environment.serve(self, |this, _, ReadVersions { file_key, versions, epoch }| async move {
-            if this.has_epoch(file_key, epoch) { this.read_entries(file_key, &versions) } else { Vec::new() }
+            if this.has_epoch(file_key, epoch) {
+                this.read_versions(file_key, &versions)
+            } else {
+                VersionPage::default()
+            }
         });
     }
 }

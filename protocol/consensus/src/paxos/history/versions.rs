@@ -8,20 +8,28 @@ use meshdrive_core::ids::{FileKey, Slot, Version};
 use meshdrive_core::record::{LogId, Record, RecordKind, SignedRecord};
 
 use super::{History, REPLY_BYTES};
-use crate::paxos::messages::SlotRange;
+use crate::paxos::messages::{SlotRange, VersionPage};
 
 /// The most records that one request reads. Leases and no-ops fill slots without adding versions.
 const MAX_SCANNED_RECORDS: usize = 4096;
 
 impl History {
-    /// Returns this peer's entries in `versions` in ascending order, or as many of them as fit in a reply.
-    pub fn read_entries(&self, file_key: FileKey, versions: &RangeInclusive<Version>) -> Vec<Entry> {
+    /// Returns this peer's entries in `versions`, or as many of them as fit in a reply.
+    pub fn read_versions(&self, file_key: FileKey, versions: &RangeInclusive<Version>) -> VersionPage {
         // The slot before may be an intent that holds the first version.
         let first_slot = self.find_first_slot(file_key, *versions.start()) - 1;
         let records = self.iterate_records(&SlotRange { file_key, slots: first_slot..=Slot::MAX });
-        let (mut entries, mut byte_count) = (Vec::<Entry>::new(), 0);
+        let (mut entries, mut open_intents, mut byte_count) = (Vec::<Entry>::new(), Vec::new(), 0);
         let mut previous: Option<SignedRecord> = None;
         for record in records.take(MAX_SCANNED_RECORDS) {
+            let is_open_intent = |previous: &&SignedRecord| {
+                previous.slot + 1 < record.slot
+                    && previous.get_intent().is_some_and(|intent| versions.contains(&intent.entry.version))
+            };
+            if let Some(intent_record) = previous.as_ref().filter(is_open_intent) {
+                byte_count += encode(intent_record).len();
+                open_intents.push(intent_record.clone());
+            }
             for entry in list_effective_entries(previous.as_deref(), &record) {
                 if versions.contains(&entry.version) && entries.last().is_none_or(|last| last.version < entry.version) {
                     byte_count += encode(entry).len();
@@ -33,7 +41,7 @@ impl History {
             }
             previous = Some(record);
         }
-        entries
+        VersionPage { entries, open_intents }
     }
 
     /// Returns the lowest slot from which on every record here has at least `version`.

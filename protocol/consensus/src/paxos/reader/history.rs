@@ -16,7 +16,7 @@ use meshdrive_core::record::{Intent, LogId, SignedRecord};
 
 use super::{LogReader, QuorumView};
 use crate::paxos::client::STEP_TIMEOUT;
-use crate::paxos::messages::{ReadOutcome, ReadRecords, ReadVersions, RecordPage, Rejection, SlotRange};
+use crate::paxos::messages::{ReadOutcome, ReadRecords, ReadVersions, RecordPage, Rejection, SlotRange, VersionPage};
 use crate::paxos::retry::Retry;
 use crate::paxos::{ConsensusError, MAX_VERSIONS_PER_READ};
 
@@ -40,7 +40,8 @@ impl LogReader {
         let mut entries = BTreeMap::new();
         let epoch = self.get_newest_epoch(file_key);
         let has_epoch = self.history.has_epoch(file_key, epoch);
-        let mut new_entries = if has_epoch { self.history.read_entries(file_key, &versions) } else { Vec::new() };
+        let mut new_entries =
+            if has_epoch { self.history.read_versions(file_key, &versions).entries } else { Vec::new() };
         loop {
             entries.extend(new_entries.into_iter().map(|entry| (entry.version, entry)));
             let mut missing = versions.clone().filter(|version| !entries.contains_key(version));
@@ -62,7 +63,7 @@ impl LogReader {
     ) -> Result<(Vec<Entry>, Version), Rejection> {
         let (log, first_version) = (LogId::File(request.file_key), *request.versions.start());
         let versions = request.versions.clone();
-        let select_entries = |mut entries: Vec<Entry>| {
+        let select_entries = |VersionPage { mut entries, .. }| {
             entries.retain(|entry| versions.contains(&entry.version));
             (entries.first()?.version == first_version).then_some(entries)
         };
@@ -84,25 +85,39 @@ impl LogReader {
             let view = self.read_quorum(log, Vec::new(), retry).await?;
             self.send_missing_head(&view);
             request.epoch = self.get_newest_epoch(request.file_key);
-            if let Some(version) = self.skip_lost_versions(&request, &view, retry).await {
-                return Ok((Vec::new(), version));
+            if let Some(result) = self.skip_lost_versions(&request, &view, retry).await? {
+                return Ok(result);
             }
         }
     }
 
-    /// Returns the first version that remains, if the first of `request` is below the head and no acceptor has it.
+    /// Like [`Self::fetch_entries`], if the first version of `request` is below the head and no acceptor has its entry.
     async fn skip_lost_versions(
         &self,
         request: &ReadVersions,
         view: &QuorumView,
         retry: &mut Retry<'_>,
-    ) -> Option<Version> {
-        let head_version = view.head.as_ref()?.get_version();
-        (head_version > *request.versions.start()).then_some(())?;
-        let replies = self.ask_all_acceptors(request, view, retry).await?;
-        let remaining_versions = replies.into_iter().flatten().map(|entry| entry.version);
-        let limit = head_version.min(request.versions.end().saturating_add(1));
-        Some(remaining_versions.fold(limit, Version::min)).filter(|version| version > request.versions.start())
+    ) -> Result<Option<(Vec<Entry>, Version)>, Rejection> {
+        let (first_version, last_version) = request.versions.clone().into_inner();
+        let head_version = view.head.as_ref().map_or(0, |head| head.get_version());
+        if head_version <= first_version {
+            return Ok(None);
+        }
+        let Some(pages) = self.ask_all_acceptors(request, view, retry).await else { return Ok(None) };
+        let remaining_versions = pages.iter().flat_map(|page| &page.entries).map(|entry| entry.version);
+        let next_version = remaining_versions.fold(head_version.min(last_version.saturating_add(1)), Version::min);
+        // The record that settled an intent may be lost, but the primary log still has the outcome.
+        let mut intents =
+            Vec::from_iter(pages.iter().flat_map(|page| &page.open_intents).filter_map(|it| it.get_intent()));
+        intents.retain(|intent| (first_version..next_version).contains(&intent.entry.version));
+        intents.sort_by_key(|intent| intent.entry.version);
+        intents.dedup();
+        for intent in intents {
+            if self.read_outcome(intent, retry).await? == Some(true) {
+                return Ok(Some((vec![intent.entry.clone()], intent.entry.version)));
+            }
+        }
+        Ok((next_version > first_version).then_some((Vec::new(), next_version)))
     }
 
     /// Returns the replies of all acceptors of the log of `view`, if a record below its head that none of them has is lost.

@@ -3,7 +3,8 @@
 //! The first acceptors of the epoch merge the stopped states of all participants. Each reaches the same heads, and from
 //! then on takes only records that the epoch has certified. Every other server copies the state of such an acceptor.
 
-use std::collections::BTreeSet;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::try_join_all;
 use meshdrive_core::environment::WriteBatch;
@@ -16,7 +17,7 @@ use crate::heads::{Pull, PullMode, list_active_acceptors};
 use crate::paxos::acceptor::is_acceptor;
 use crate::paxos::client::batcher::{BATCH_TIMEOUT, compute_resend_period};
 use crate::paxos::messages::epochs::{ReadState, StateReport};
-use crate::paxos::messages::{Rejection, Vote};
+use crate::paxos::messages::{Rejection, Vote, select_counting_votes};
 use crate::paxos::quorum::{Answer, Group, Round};
 
 type State = Answer<StateReport>;
@@ -153,11 +154,42 @@ impl Recovery {
             let has_read = self.history.fill_gaps(shard, state.acceptor, state_epoch).await?;
             read_servers.extend(has_read.then_some(state.acceptor));
         }
+        self.archive_voted_records(roster, shard, &states)?;
         let read_states = states.iter().filter(|state| read_servers.contains(&state.acceptor));
         try_join_all(read_states.map(|state| self.confirm_boot_id(shard, state))).await?;
         let votes = newest_states.iter().flat_map(|state| &state.value.votes);
         let votes = self.recover_votes(shard, Vec::from_iter(votes.filter(|vote| self.follows_head(vote)))).await?;
         self.acceptor.enter_epoch(shard, epoch.id, votes, WriteBatch::default())
+    }
+
+    /// Fills gaps of the history with the records that `states`, which are stopped, have only as votes.
+    ///
+    /// A save succeeds before its acceptors have its certificate. If another participant supplies a later head, nobody
+    /// completes that slot again.
+    fn archive_voted_records(&self, roster: &Roster, shard: ShardId, states: &[&State]) -> Result<(), Rejection> {
+        let set = roster.get_shard(shard).ok_or(Rejection::Outdated)?.get_acceptor_set();
+        let mut votes_by_slot = BTreeMap::<_, Vec<&Vote>>::new();
+        for StateReport { state_epoch, votes, .. } in states.iter().map(|state| &state.value) {
+            let Some(depth) = state_epoch.and_then(|id| roster.epochs.find_depth(shard, id)) else { continue };
+            for vote in votes.iter().filter(|vote| roster.get_log_shard(vote.proposal.record.log) == shard) {
+                votes_by_slot.entry((Reverse(depth), *state_epoch, vote.get_position())).or_default().push(vote);
+            }
+        }
+        for ((_, state_epoch, (log, _)), mut votes) in votes_by_slot {
+            let Some(vote) = select_counting_votes(&votes).into_iter().max_by_key(|vote| vote.ballot) else { continue };
+            votes.retain(|other| other.proposal.record == vote.proposal.record);
+            // An acceptor without a state of that epoch may have voted too.
+            let is_known = |state: &&&State| {
+                set.acceptors.contains(&state.acceptor)
+                    && state.value.has_state
+                    && state.value.state_epoch == state_epoch
+            };
+            let unknown_count = set.acceptors.len() - states.iter().filter(is_known).count();
+            if votes.len() + unknown_count >= set.get_certificate_size(log, vote.ballot) {
+                self.history.add_missing_record(&vote.proposal.record)?;
+            }
+        }
+        Ok(())
     }
 
     /// Returns whether the record of `vote` is a successor of this server's head. After a restore, it need not be.

@@ -1,0 +1,53 @@
+//! Restores from backups that were taken just after a save, while a server that is no acceptor keeps a later head.
+
+use super::*;
+use crate::checker::{CheckResult, ensure};
+
+const SERVER_COUNT: u32 = 6;
+const WRITER: PeerId = PeerId(SERVER_COUNT);
+
+/// Checks that version 1 of `path` is in the history, although all servers but one go back to the instant of its success.
+fn check_first_version(path: &str) -> CheckResult {
+    let simulation = Simulation::new(1);
+    let (cluster, _) = Cluster::start_for_restores(simulation.get_world(), build_plan(build_topology(SERVER_COUNT, 1)));
+    simulation.run_for(DEFAULT_TIMEOUT);
+    let (writer, path) = (cluster.get_services(WRITER).unwrap(), parse_path(path));
+    let save_file = || {
+        let save = writer.saver.save_file(&path, WriteMode::Append, Bytes::new().into(), WriteOptions::default());
+        simulation.block_on(save).unwrap().file_id.0
+    };
+    // No acceptor assembles the certificate from the others' votes.
+    simulation.set_message_filter(|message| match message.source.max(message.destination) < WRITER {
+        true => Verdict::Drop,
+        false => Verdict::Deliver,
+    });
+    let (file_key, acceptors) =
+        (save_file(), cluster.find_newest_roster().shards[0].get_acceptor_set().acceptors.clone());
+    let has_head =
+        |&acceptor: &PeerId| cluster.get_services(acceptor).unwrap().heads.get_slot(LogId::File(file_key)) > 0;
+    assert!(!acceptors.iter().any(has_head));
+    let backups = Vec::from_iter(acceptors.iter().map(|&acceptor| (acceptor, cluster.create_backup(acceptor))));
+    simulation.set_message_filter(|_| Verdict::Deliver);
+    for _ in 0..2 {
+        simulation.run_for(DEFAULT_TIMEOUT);
+        save_file();
+    }
+    simulation.run_for(DEFAULT_TIMEOUT);
+    backups.into_iter().for_each(|(acceptor, backup)| cluster.restore_backup(acceptor, Some(backup), false));
+    acceptors.iter().for_each(|&acceptor| cluster.start_peer(acceptor));
+    simulation.run_for(DEFAULT_TIMEOUT);
+    let entries = simulation.block_on(writer.consensus.reader.read_versions(file_key, 1..=3, DEFAULT_TIMEOUT));
+    let versions = Vec::from_iter(entries.unwrap().iter().map(|entry| entry.version));
+    ensure!(versions == [1, 3], BackupsKeepSaves, "the history has versions {versions:?}");
+    Ok(())
+}
+
+#[test]
+fn save_that_backups_have_only_as_votes_stays_in_the_history() {
+    assert_eq!(check_first_version("a"), Ok(()));
+}
+
+#[test]
+fn save_that_backups_have_only_as_an_intent_stays_in_the_history() {
+    assert_eq!(check_first_version("d/a"), Ok(()));
+}
