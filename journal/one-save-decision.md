@@ -28,6 +28,22 @@ A load now clears both.
 **Result.** The 216 saves leave 16 copies and no error (`turns_leave_few_conflict_copies.py`). Eight come from generating a file again unread. The other eight are saves by rename between two runs of
 `sync --once`, where [nothing shows the read](sync-evidence.md). The goal of 8 would need that lack of evidence to remove doubt.
 
+## A base that cannot be read
+
+A version that had expired or was purged gave the same result as incomparable bytes, which raise no doubt once the newest version is read. So a stale `put` left a copy while its base
+was readable, and none afterwards. `sync` took a missing base for an empty file, and so overlooked an undone deletion. The invariant, now a fifth property test: *losing a version that the saver has had
+never gives a less careful result.*
+
+| Option | Verdict |
+| --- | --- |
+| Compare the new content with the newest version alone | An edit that adds a row equals a stale one that brings back a deleted row. |
+| Keep the older bytes on the saver's machine | It stores every file twice, and defeats `purge`. |
+| Raise doubt only after a purge | An old local copy outlasts `retention`. |
+| **`Comparison::Unreadable` raises doubt** | Chosen. It costs one needless copy when a user edits a file whose previous version of theirs has expired. |
+
+Two kinds of evidence against the base do not depend on its bytes, and still count: the program has loaded the newest version as a document, or no program has opened the
+synchronized file. Without the second, every first edit of a file that a colleague changed a month ago would leave a copy.
+
 ## What was deleted, and what it costs
 
 | Rule | Cost of its removal |

@@ -24,10 +24,20 @@ Only the chosen options were built.
 
 A peer forgets its candidates for delta references at each purge. Otherwise a temporary file could refer to an old tree, and its rename would bring the bytes back.
 
+## Copies of the replaced version
+
+At first every edit of the replaced version was refused as stale, and open files on the mount failed: the purge had removed the bytes by which front ends prove two versions equal.
+The invariant: *a version that changes no byte makes no copy stale.*
+
+| Option | Verdict |
+| --- | --- |
+| The old etag stays a valid base, as for a repeated `.shp` | It helps only the commit. `sync`, databases on the mount and restores compare `content_id`. |
+| The peer serves the purged version from its successor | `cat --version` would return a version that `purge` has reported as purged. |
+| **The new manifest keeps the `content_id`** | Chosen. Every front end already takes equal IDs as a proof. A reader that was opened before the purge continues on the next version with that ID, at 2 more requests for each range. |
+
 ## Cost and limits
 
-The search reads a server's share of the drive, and only on servers that have the bytes. An open editor's base is the replaced version, whose bytes can no longer be compared,
-so its save counts as stale. Without a purge, overwritten bytes still outlive their version's expiry: servers have no key with which to remove them.
+The search reads a server's share of the drive, and only on servers that have the bytes. Without a purge, overwritten bytes still outlive their version's expiry: servers have no key with which to remove them.
 
 ## Evidence
 

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures::{StreamExt, stream};
 use meshdrive_core::ids::FileKey;
 use meshdrive_core::interface::{
-    Consistency, DEFAULT_TIMEOUT, DriveError, DriveResult, DriveStream, FileReader, ReadOptions, VersionInfo,
+    Consistency, DEFAULT_TIMEOUT, Drive, DriveError, DriveResult, DriveStream, FileReader, ReadOptions, VersionInfo,
 };
 use reqwest::{Method, Response, header};
 
@@ -43,15 +43,56 @@ impl FileReader for HttpFileReader {
     }
 
     async fn read_range(&self, range: Range<u64>, timeout: Duration) -> DriveResult<DriveStream<Bytes>> {
-        self.request_range(range, StreamQuery { stream: None }, timeout).await
+        self.read_any_copy(range, None, timeout).await
     }
 
     async fn stream_range(&self, range: Range<u64>, timeout: Duration) -> DriveResult<DriveStream<Bytes>> {
-        self.request_range(range, StreamQuery { stream: Some(true) }, timeout).await
+        self.read_any_copy(range, Some(true), timeout).await
     }
 }
 
 impl HttpFileReader {
+    /// A purge saves the newest content again and purges the replaced version, whose readers continue on its successor.
+    async fn read_any_copy(
+        &self,
+        range: Range<u64>,
+        stream: Option<bool>,
+        timeout: Duration,
+    ) -> DriveResult<DriveStream<Bytes>> {
+        let mut result = self.request_range(range.clone(), StreamQuery { stream }, timeout).await;
+        if matches!(result, Err(DriveError::NotFound { .. }))
+            && let Some(info) = self.find_successor_with_same_content(timeout).await
+        {
+            let reader = Self { peer: self.peer.clone(), info, ..*self };
+            result = reader.request_range(range, StreamQuery { stream }, timeout).await;
+        }
+        result.map_err(|error| match error {
+            DriveError::StaleVersion(_) => {
+                let VersionInfo { path, version, .. } = &self.info;
+                let detail = format!("version {version} of {path} is gone: a directory above it was moved");
+                DriveError::NotFound { detail, version: None }
+            }
+            DriveError::NotFound { detail, .. } if !self.is_explicit_version => DriveError::Unavailable(detail),
+            error => error,
+        })
+    }
+
+    /// Returns `None` unless this version has expired since the reader was opened.
+    async fn find_successor_with_same_content(&self, timeout: Duration) -> Option<VersionInfo> {
+        let find_version = async |version, consistency| {
+            let (version, at, file_key) = (Some(version), self.at, self.file_key);
+            let options = ReadOptions { consistency, version, at, file_key, timeout, ..ReadOptions::default() };
+            self.peer.get_info(&self.info.path, options).await.ok()
+        };
+        let is_newly_expired = |info: &VersionInfo| info.etag == self.info.etag && info.expired && !self.info.expired;
+        let mut info = find_version(self.info.version, Consistency::Offline).await.filter(is_newly_expired)?;
+        while info.expired {
+            let successor = find_version(info.version + 1, Consistency::Latest).await;
+            info = successor.filter(|successor| successor.content_id == info.content_id)?;
+        }
+        Some(info)
+    }
+
     async fn request_range(
         &self,
         range: Range<u64>,
@@ -77,17 +118,7 @@ impl HttpFileReader {
             .with_query(&query)
             .with_header(header::IF_MATCH, etag.to_string())
             .with_header(header::RANGE, format!("bytes={}-{}", range.start, range.end - 1));
-        match call.receive_response().await {
-            Ok(response) => Ok(stream_content(self.peer.clone(), response, query.stream.is_some(), timeout)),
-            Err(DriveError::StaleVersion(_)) => {
-                let detail = format!("version {version} of {path} is gone: a directory above it was moved");
-                Err(DriveError::NotFound { detail, version: None })
-            }
-            Err(DriveError::NotFound { detail, .. }) if !self.is_explicit_version => {
-                Err(DriveError::Unavailable(detail))
-            }
-            Err(error) => Err(error),
-        }
+        Ok(stream_content(self.peer.clone(), call.receive_response().await?, query.stream.is_some(), timeout))
     }
 }
 

@@ -154,6 +154,9 @@ pub struct Transaction {
 /// A hash of the method and the body of a request.
 pub type RequestFingerprint = [u8; 16];
 
+/// Versions with one ID have the same bytes.
+pub type ContentId = [u8; 16];
+
 /// The confidential part of an entry.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Manifest {
@@ -186,6 +189,9 @@ pub struct Manifest {
     /// The history epoch, and the versions of other epochs that this one descends from.
     #[serde(skip)]
     pub lineage: Lineage,
+    /// The content ID of the version whose bytes a purge has saved again. Otherwise the root object gives the ID.
+    #[serde(skip)]
+    pub content_id: Option<ContentId>,
 }
 
 /// An optional field of a [`Manifest`]. The list of those that are present is sealed after the other fields.
@@ -198,6 +204,7 @@ enum OptionalField {
     ReplacedAuthor(PeerId),
     Conflict(Box<Conflict>),
     Lineage(Lineage),
+    ContentId(ContentId),
 }
 
 /// A [`Manifest`] encrypted under one version of the drive key, and bound to its file key and version.
@@ -232,6 +239,7 @@ impl Manifest {
             self.replaced_author.map(OptionalField::ReplacedAuthor),
             self.conflict.clone().map(OptionalField::Conflict),
             (self.lineage != Lineage::default()).then(|| OptionalField::Lineage(self.lineage.clone())),
+            self.content_id.map(OptionalField::ContentId),
         ];
         let mut bytes = encode(&Vec::from_iter(fields.into_iter().flatten()));
         bytes.extend((bytes.len() == size_of::<RequestFingerprint>()).then_some(0));
@@ -251,6 +259,7 @@ impl Manifest {
                 OptionalField::ReplacedAuthor(author) => self.replaced_author = Some(author),
                 OptionalField::Conflict(conflict) => self.conflict = Some(conflict),
                 OptionalField::Lineage(lineage) => self.lineage = lineage,
+                OptionalField::ContentId(content_id) => self.content_id = Some(content_id),
             }
         }
         Ok(self)

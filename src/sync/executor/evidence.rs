@@ -27,9 +27,8 @@ const MAX_SUPERSEDED_BYTES: u64 = 8 << 20;
 /// A program that changes a dataset in place reads it again first, so there a read of the base outweighs an older one.
 fn assess_likelihood(usage: VersionUsage, reading: BaseReading, is_dataset: bool) -> Likelihood {
     match (usage, reading) {
-        (VersionUsage::Unused | VersionUsage::Superseded(_), _) | (VersionUsage::Saved, BaseReading::BeforeWrite) => {
-            Likelihood::Unlikely
-        }
+        (VersionUsage::Unused, _) => Likelihood::Unopened,
+        (VersionUsage::Superseded(_), _) | (VersionUsage::Saved, BaseReading::BeforeWrite) => Likelihood::Unlikely,
         (_, BaseReading::BeforeWrite | BaseReading::AfterWrite) if is_dataset => Likelihood::Unlikely,
         _ => Likelihood::Possible,
     }

@@ -43,11 +43,19 @@ impl Evidence {
         let source = VersionSource { drive, path, timeout };
         let Some(edited) = peek_body(body, timeout).await? else { return Ok(()) };
         let replaced_etag = BaseEtag { other_file_id: Some(replaced.file_id), etag: replaced.etag };
-        let Some(newest) = read_content(source, replaced_etag).await else { return Ok(()) };
+        let newest = read_content(source, replaced_etag).await;
         for version in self.older_versions.iter_mut().filter(|version| !version.is_compared) {
-            let (older, newest, edited) = (read_content(source, version.etag).await, newest.clone(), edited.clone());
-            let compare = tokio::task::spawn_blocking(move || compare_bytes(older.as_deref(), &newest, &edited));
-            version.add_comparison(compare.await.unwrap_or(Comparison::Unknown));
+            let compare = async {
+                let (newest, edited) = (newest.clone()?, edited.clone());
+                if edited == newest {
+                    return Ok(Comparison::KeepsChanges);
+                }
+                let older = read_content(source, version.etag).await?;
+                let task = tokio::task::spawn_blocking(move || compare_bytes(&older, &newest, &edited));
+                task.await.or(Err(Comparison::Unreadable))
+            };
+            let (Ok(comparison) | Err(comparison)) = compare.await;
+            version.add_comparison(comparison);
             version.is_compared = true;
             if version.raises_doubt() {
                 break;
@@ -57,14 +65,10 @@ impl Evidence {
     }
 }
 
-/// `older` is `None` if that content cannot be read.
-fn compare_bytes(older: Option<&[u8]>, newest: &[u8], edited: &[u8]) -> Comparison {
-    let older = match older {
-        _ if edited == newest => return Comparison::KeepsChanges,
-        None => return Comparison::Unknown,
-        Some(older) if has_all_row_changes(older, newest, edited) => return Comparison::KeepsChanges,
-        Some(older) => older,
-    };
+fn compare_bytes(older: &[u8], newest: &[u8], edited: &[u8]) -> Comparison {
+    if has_all_row_changes(older, newest, edited) {
+        return Comparison::KeepsChanges;
+    }
     let is_text = |bytes: &[u8]| str::from_utf8(bytes).is_ok() && !bytes.contains(&0);
     match infer_ancestry(older, newest, edited) {
         Some(Ancestry::Newest) => Comparison::KeepsChanges,
@@ -103,7 +107,11 @@ async fn peek_body(body: &mut Body, timeout: Duration) -> DriveResult<Option<Byt
     Ok(is_complete.then_some(bytes))
 }
 
-async fn read_content(source: VersionSource<'_>, etag: BaseEtag) -> Option<Bytes> {
-    let version = source.find_version(etag).await.ok()?.filter(|version| version.size <= MAX_COMPARED_BYTES)?;
-    source.read_bytes(&version, 0, version.size).await.ok().map(Bytes::from)
+/// The error is the result of each comparison that needs the content of `etag`.
+async fn read_content(source: VersionSource<'_>, etag: BaseEtag) -> Result<Bytes, Comparison> {
+    let version = source.find_version(etag).await.ok().flatten().ok_or(Comparison::Unreadable)?;
+    if version.size > MAX_COMPARED_BYTES {
+        return Err(Comparison::Unknown);
+    }
+    source.read_bytes(&version, 0, version.size).await.map(Bytes::from).or(Err(Comparison::Unreadable))
 }

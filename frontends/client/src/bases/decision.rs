@@ -9,6 +9,8 @@ use super::BaseEtag;
 pub enum Likelihood {
     /// The saving program has since loaded the replaced version as a document.
     Remote,
+    /// The older version was in the saver's directory, but no program has opened it.
+    Unopened,
     /// The saver has since read the replaced version, and is presumed to have closed the older one.
     Unlikely,
     /// The saver may still have the older version.
@@ -24,6 +26,8 @@ pub enum Comparison {
     Unknown,
     /// The comparison of text shows neither all of the changes nor their reversal.
     Inconclusive,
+    /// One of the two versions cannot be read, so the comparison that might show their reversal cannot run.
+    Unreadable,
     /// It has all of them.
     KeepsChanges,
     /// They only add lines, and it does not have all of those.
@@ -77,12 +81,12 @@ impl OlderVersion {
         match (self.likelihood, self.comparison) {
             (_, UndoesChanges) => true,
             (_, KeepsChanges) | (Remote, _) => false,
-            (Possible | Certain, _) | (Unlikely, RewritesChanges) => true,
-            (Unlikely, OmitsAdditions) => self.last_saver >= LastSaver::User,
+            (Possible | Certain, _) | (Unlikely, Unreadable) | (Unopened | Unlikely, RewritesChanges) => true,
+            (Unopened | Unlikely, OmitsAdditions) => self.last_saver >= LastSaver::User,
             // A shell writes a file again that another program has read. An editor that has stayed open does the same,
             // and only in text can the comparison tell them apart.
-            (Unlikely, Unknown) => self.last_saver == LastSaver::Program,
-            (Unlikely, Inconclusive) => false,
+            (Unopened | Unlikely, Unknown | Unreadable) => self.last_saver == LastSaver::Program,
+            (Unopened | Unlikely, Inconclusive) => false,
         }
     }
 }
@@ -177,9 +181,9 @@ mod tests {
     use super::Likelihood::*;
     use super::*;
 
-    const LIKELIHOODS: [Likelihood; 4] = [Remote, Unlikely, Possible, Certain];
-    const COMPARISONS: [Comparison; 6] =
-        [Unknown, Inconclusive, KeepsChanges, OmitsAdditions, RewritesChanges, UndoesChanges];
+    const LIKELIHOODS: [Likelihood; 5] = [Remote, Unopened, Unlikely, Possible, Certain];
+    const COMPARISONS: [Comparison; 7] =
+        [Unknown, Inconclusive, Unreadable, KeepsChanges, OmitsAdditions, RewritesChanges, UndoesChanges];
     const LAST_SAVERS: [LastSaver; 3] = [LastSaver::Other, LastSaver::User, LastSaver::Program];
     const INFERRED: SaveDecision = SaveDecision::Save(BaseKind::Inferred);
 
@@ -212,6 +216,8 @@ mod tests {
             (Possible, Unknown, true, SaveDecision::SaveWithCopy),
             (Possible, KeepsChanges, true, INFERRED),
             (Unlikely, Unknown, true, INFERRED),
+            (Unlikely, Unreadable, true, SaveDecision::SaveWithCopy),
+            (Unopened, Unreadable, true, INFERRED),
             (Unlikely, RewritesChanges, true, SaveDecision::SaveWithCopy),
             (Remote, RewritesChanges, true, INFERRED),
             (Remote, UndoesChanges, true, SaveDecision::SaveWithCopy),
@@ -230,9 +236,19 @@ mod tests {
         check_property(|mut evidence, decision, random| {
             for version in &mut evidence.older_versions {
                 version.likelihood = version.likelihood.max(*LIKELIHOODS.choose(random).unwrap());
-                if version.comparison <= KeepsChanges {
+                if version.comparison <= KeepsChanges && version.comparison != Unreadable {
                     version.comparison = version.comparison.min(*COMPARISONS.choose(random).unwrap());
                 }
+            }
+            assert!(decide_save(&evidence) >= decision, "{evidence:?}");
+        });
+    }
+
+    #[test]
+    fn losing_a_version_that_the_saver_has_had_never_removes_doubt() {
+        check_property(|mut evidence, decision, random| {
+            for version in evidence.older_versions.iter_mut().filter(|version| version.likelihood >= Unlikely) {
+                version.comparison = *[version.comparison, Unreadable].choose(random).unwrap();
             }
             assert!(decide_save(&evidence) >= decision, "{evidence:?}");
         });

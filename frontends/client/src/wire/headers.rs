@@ -132,7 +132,7 @@ impl WriteHeaders {
             base,
             conflict,
         } = self;
-        let attributes = Attributes { modified_ns, mode, symlink, base, conflict, original: None };
+        let attributes = Attributes { modified_ns, mode, symlink, base, conflict, ..Attributes::default() };
         let releases_lease = releases_lease.unwrap_or(false);
         WriteOptions {
             base_etag,

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::conflicts::Conflict;
+use crate::entry::ContentId;
 use crate::ids::{DirectoryId, FileKey};
 use crate::interface::{DriveStream, Etag, FileId, TreeMark};
 use crate::lineage::Lineage;
@@ -143,6 +144,9 @@ pub struct Attributes {
     /// Describes the undone version that the write saves again. Only a peer's own process can set it.
     #[serde(skip)]
     pub original: Option<Box<Lineage>>,
+    /// The content ID of a version with the same bytes. Only a peer's own process can set it.
+    #[serde(skip)]
+    pub content_id: Option<ContentId>,
 }
 
 /// The preconditions and metadata of a write.

@@ -225,6 +225,7 @@ impl Services {
             modified_ns: Some(manifest.modified_ns),
             mode: Some(manifest.mode),
             symlink: Some(manifest.is_symlink),
+            content_id: version.get_content_id(),
             ..Attributes::default()
         };
         let options =

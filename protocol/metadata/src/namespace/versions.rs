@@ -6,7 +6,7 @@ use meshdrive_consensus::paxos::BuildContext;
 use meshdrive_core::conflicts::Conflict;
 use meshdrive_core::content::Content;
 use meshdrive_core::encryption::SecretKey;
-use meshdrive_core::entry::{Entry, EntryKind, Manifest, RequestFingerprint};
+use meshdrive_core::entry::{ContentId, Entry, EntryKind, Manifest, RequestFingerprint};
 use meshdrive_core::epoch::EpochId;
 use meshdrive_core::ids::{DirectoryId, FileKey, KeyVersion, LeaseEpoch, PeerId, RequestId, Signature};
 use meshdrive_core::interface::{Attributes, BaseKind, DriveError, DriveResult, Etag, FileId, FileKind, VersionInfo};
@@ -55,6 +55,12 @@ impl FileVersion {
     pub fn get_etag(&self) -> Etag {
         let salt = std::array::from_fn(|index| self.entry.manifest.salt[index]);
         Etag::new(self.entry.version, salt).with_epoch(self.manifest.lineage.epoch)
+    }
+
+    /// Returns the ID of the bytes, if there are any.
+    pub fn get_content_id(&self) -> Option<ContentId> {
+        let root = self.entry.content.as_ref()?.root;
+        Some(self.manifest.content_id.unwrap_or(std::array::from_fn(|index| root.id.0[index])))
     }
 
     /// Returns whether this version is a file.
@@ -158,6 +164,7 @@ impl NewVersion {
     pub fn with_attributes(mut self, attributes: Attributes) -> Self {
         self.manifest.base = attributes.base;
         self.manifest.lineage = attributes.original.map(|original| *original).unwrap_or_default();
+        self.manifest.content_id = attributes.content_id.or(self.manifest.content_id);
         self.manifest.conflict =
             attributes.conflict.or(self.manifest.conflict).filter(|_| self.kind == EntryKind::File);
         self.manifest.modified_ns = attributes.modified_ns.unwrap_or(self.manifest.modified_ns);
@@ -292,7 +299,7 @@ impl Namespace {
             version: entry.version,
             etag: version.get_etag(),
             size: manifest.size,
-            content_id: entry.content.as_ref().map(|content| hex::encode(&content.root.id.0[..16])),
+            content_id: version.get_content_id().map(hex::encode),
             deleted: version.is_tombstone(),
             kind: if entry.kind == EntryKind::Directory { FileKind::Directory } else { FileKind::File },
             directory_id: version.get_directory_id().map(|directory_id| directory_id.to_string()),

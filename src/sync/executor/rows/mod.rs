@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 use anyhow::Result;
 use futures::TryStreamExt;
 use meshdrive_client::{BaseEtag, Comparison, Likelihood, OlderVersion};
-use meshdrive_core::interface::{ReadOptions, VersionInfo};
+use meshdrive_core::interface::{Etag, ReadOptions, VersionInfo};
 use tokio::io::AsyncWriteExt;
 
 pub use self::databases::is_written_without_journal;
@@ -79,9 +79,13 @@ impl Executor {
             if is_forked && !is_superseded {
                 version.likelihood = version.likelihood.max(Likelihood::Possible);
             }
-            // Without the older content, every row of `replaced` counts as the colleague's.
-            if self.download_version(part, version.etag, &paths[0]).await.is_err() {
+            if version.etag.etag == Etag::NONE {
+                // After a refused creation, every row of `replaced` is the colleague's.
                 File::create(&paths[0])?;
+            } else if self.download_version(part, version.etag, &paths[0]).await.is_err() {
+                version.add_comparison(Comparison::Unreadable);
+                versions.push(version);
+                continue;
             }
             let (paths, hints) = (paths.clone(), RowHints { is_copied: hints.is_copied && !is_superseded, ..hints });
             match tokio::task::spawn_blocking(move || compare_files(&paths, hints)).await? {

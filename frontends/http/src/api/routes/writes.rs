@@ -191,7 +191,7 @@ pub async fn write_file_set(
             symlink: part.attributes.symlink.or(defaults.symlink),
             base: part.attributes.base.or(defaults.base),
             conflict: part.attributes.conflict.or(defaults.conflict.clone()),
-            original: None,
+            ..Attributes::default()
         };
         FileSetPart { attributes, ..part }
     });

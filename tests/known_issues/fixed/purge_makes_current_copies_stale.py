@@ -1,16 +1,16 @@
 """After a purge of overwritten bytes, an edit of the newest content is refused as stale.
 
 Trigger: Ana reads the newest version through the mount, WebDAV and `get`. An admin purges version 1, which saves
-the same content as a new version. Ana saves her edits.
-Expected: each edit is saved. With --control nothing is purged.
+the same content as a new version. Ana saves her edits, and reads a file that she had opened on the mount before.
+Expected: each edit is saved, and the read succeeds. With --control nothing is purged.
 """
 
 import random
 
 from cli_harness import IS_CONTROL, run_case
-from client_support import wait_for_newest_version
+from client_support import get_error_name, wait_for_newest_version
 
-PATHS = ("mount", "webdav", "put")
+PATHS = ("mount", "webdav", "put", "open")
 
 
 def check_case(drive):
@@ -25,6 +25,7 @@ def check_case(drive):
     ana.run_program("cp", mount_point / "mount", "mount", check=True)
     webdav_content = ana.send_webdav_request("GET", "webdav").body
     ana.run_cli("get", "put", check=True)
+    open_file = open(mount_point / "open", "rb")
     if not IS_CONTROL:
         for path in PATHS:
             drive.run_on_peer("perth-1", "purge", path, 1, check=True)
@@ -38,7 +39,9 @@ def check_case(drive):
         == 204,
         "put": ana.run_cli("put", "put").returncode == 0,
     }
-    return all(is_saved.values()), f"saved: {is_saved}"
+    with open_file:
+        is_read = get_error_name(open_file.read) is None
+    return all(is_saved.values()) and is_read, f"saved: {is_saved}, read: {is_read}"
 
 
 run_case(check_case)
