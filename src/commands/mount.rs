@@ -8,6 +8,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
 use futures::TryStreamExt;
+use meshdrive_client::Interface;
 use meshdrive_core::interface::{Administration, Body, DriveError, Problem};
 use meshdrive_mount::{Mount, RetryBase, UnsavedEdit, UnsavedStore};
 use meshdrive_platform::ShutdownSignals;
@@ -69,7 +70,8 @@ struct RetryArguments {
 }
 
 fn open_store_in(session: &Session, directory: PathBuf) -> Result<UnsavedStore> {
-    UnsavedStore::open(directory, &get_unsaved_key_path()?, Arc::new(session.drive.clone()), session.timeout)
+    let drive = Arc::new(session.drive.with_interface(Interface::Mount));
+    UnsavedStore::open(directory, &get_unsaved_key_path()?, drive, session.timeout)
 }
 
 async fn open_store(session: &Session) -> Result<UnsavedStore> {

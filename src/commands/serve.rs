@@ -5,11 +5,12 @@ use std::io;
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use clap::Args;
+use meshdrive_client::PossessionStore;
 use meshdrive_core::interface::PeerKind;
 use meshdrive_http::api::{ApiServer, Backend, Tokens, create_router};
 use meshdrive_node::provision::DataDirectory;
@@ -111,8 +112,16 @@ async fn run_until_stopped(directory: DataDirectory, arguments: &ServeArguments)
     let node = Node::start(directory).await?;
     tracing::info!(peer = config.name, listen = %config.listen, api = config.api.map(tracing::field::display), "started");
     meshdrive_http::api::store_range_series(node.get_database(), webdav_key.derive_key("range series", &()));
-    let router = create_router(Backend { drive: node.clone(), administration: node.clone() })
-        .merge(meshdrive_http::webdav::create_router(node.clone(), node.get_database(), webdav_key, &data_directory));
+    let possessions = Arc::new(PossessionStore::new(node.get_database(), webdav_key.derive_key("possessions", &())));
+    let backend = Backend { drive: node.clone(), administration: node.clone(), possessions: Some(possessions.clone()) };
+    let webdav = meshdrive_http::webdav::create_router(
+        node.clone(),
+        node.get_database(),
+        possessions,
+        webdav_key,
+        &data_directory,
+    );
+    let router = create_router(backend).merge(webdav);
     let read_stdin_to_end = async { tokio::io::copy(&mut tokio::io::stdin(), &mut tokio::io::sink()).await };
     tokio::select! {
         never = server.serve(router) => match never {},

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use clap::Args;
 use futures::future::OptionFuture;
-use meshdrive_client::is_outage;
+use meshdrive_client::{Interface, is_outage};
 use meshdrive_core::interface::{Administration, DriveResult, Status, SyncStatus};
 use meshdrive_core::path::DrivePath;
 use meshdrive_platform::ShutdownSignals;
@@ -70,9 +70,10 @@ async fn describe_peer(session: &Session) -> DriveResult<(Status, String)> {
 }
 
 fn create_connection(Session { drive, timeout, location, .. }: &Session, peer: Status) -> PeerConnection {
+    let drive = drive.with_interface(Interface::Sync);
     PeerConnection {
         drive: Arc::new(drive.clone()),
-        control: Arc::new(HttpPeer { drive: drive.clone() }),
+        control: Arc::new(HttpPeer { drive }),
         peer_name: peer.peer,
         member: peer.member,
         timeout: *timeout,

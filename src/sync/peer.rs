@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use meshdrive_client::HttpDrive;
+use meshdrive_client::{HttpDrive, PossessionQuery};
 use meshdrive_core::interface::{Administration, DriveResult, FileReader, SyncStatus, VersionInfo};
 
 use crate::session::is_ready_except_for_space;
@@ -14,6 +14,9 @@ pub trait PeerControl: Send + Sync {
     fn open_version(&self, info: VersionInfo) -> Arc<dyn FileReader>;
 
     async fn get_history_id(&self) -> DriveResult<String>;
+
+    /// Returns an older version of a file that the user has had through another interface.
+    async fn find_possession(&self, query: &PossessionQuery) -> DriveResult<Option<String>>;
 
     /// Returns whether the peer runs and reaches the servers.
     async fn is_ready(&self) -> bool;
@@ -34,6 +37,10 @@ impl PeerControl for HttpPeer {
 
     async fn get_history_id(&self) -> DriveResult<String> {
         self.drive.get_history_id().await
+    }
+
+    async fn find_possession(&self, query: &PossessionQuery) -> DriveResult<Option<String>> {
+        self.drive.find_possession(query).await
     }
 
     async fn is_ready(&self) -> bool {

@@ -11,7 +11,8 @@ use anyhow::{Context, Result};
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use meshdrive_clientsim::{Call, Client, Failure, ProgramId, Reply, UserPeer, check_schedules};
+use meshdrive_client::{Interface, PossessionQuery};
+use meshdrive_clientsim::{Call, Client, Failure, ProgramId, Reply, UserPeer, WithApiReads, check_schedules};
 use meshdrive_core::interface::{
     DEFAULT_TIMEOUT, Drive, DriveResult, DriveStream, FileReader, SyncFileState, SyncStatus, VersionInfo,
 };
@@ -56,6 +57,10 @@ impl PeerControl for SimulatedSync {
 
     async fn get_history_id(&self) -> DriveResult<String> {
         Ok(String::new())
+    }
+
+    async fn find_possession(&self, query: &PossessionQuery) -> DriveResult<Option<String>> {
+        self.0.possessions.find_older_version(&*self.0.services, Interface::Sync, query).await
     }
 
     async fn is_ready(&self) -> bool {
@@ -145,4 +150,9 @@ impl Client for SimulatedSync {
 #[test]
 fn generated_saves_lose_no_edit() {
     check_schedules::<SimulatedSync>(0..100);
+}
+
+#[test]
+fn files_that_were_read_through_the_api_lose_no_edit() {
+    check_schedules::<WithApiReads<SimulatedSync>>(0..20);
 }

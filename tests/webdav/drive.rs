@@ -51,7 +51,7 @@ impl TestDrive {
     /// Appends `text` as the colleague, and waits until the laptop shows it. Returns the new etag.
     pub async fn append_as_colleague(&self, path: &str, text: &'static str) -> String {
         let saved = self.get_colleague().append(path, text).await.unwrap();
-        self.get_laptop().client.read(path).with_min_version(saved.version).await.unwrap();
+        self.get_laptop().client.read_metadata(path).with_min_version(saved.version).await.unwrap();
         saved.etag
     }
 

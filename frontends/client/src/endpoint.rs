@@ -7,12 +7,15 @@ use std::time::Duration;
 use bytes::Bytes;
 use meshdrive_core::interface::{DEFAULT_TIMEOUT, DriveError, DriveResult};
 use meshdrive_platform::SocketPath;
-use reqwest::header::HeaderMap;
+use reqwest::header::{HeaderMap, USER_AGENT};
 use reqwest::{ClientBuilder, Method, RequestBuilder, StatusCode, Url, redirect};
+
+use crate::call::Call;
+use crate::{Interface, POSSESSION_ROUTE, PossessionQuery, ignore_absence};
 
 /// A peer, called over HTTP. Clones share their connections, which are opened on demand.
 #[derive(Clone)]
-pub struct HttpDrive(Arc<Endpoint>);
+pub struct HttpDrive(Arc<Endpoint>, Interface);
 
 struct Endpoint {
     http: reqwest::Client,
@@ -31,7 +34,10 @@ impl HttpDrive {
             .map_err(|error| DriveError::Unavailable(format!("cannot open the data directory {location}: {error}")))?;
         let http = build_client(socket_path.configure_client(ClientBuilder::new()))?;
         let origin = "http://localhost".to_owned();
-        Ok(Self(Arc::new(Endpoint { http, origin, token: None, location, _socket_path: Some(socket_path) })))
+        Ok(Self(
+            Arc::new(Endpoint { http, origin, token: None, location, _socket_path: Some(socket_path) }),
+            Interface::Api,
+        ))
     }
 
     /// Calls the peer whose TCP listener is `address`, given as `HOST:PORT` or `http://HOST:PORT`.
@@ -45,7 +51,21 @@ impl HttpDrive {
         let origin = url.origin().ascii_serialization();
         let http = build_client(ClientBuilder::new())?;
         let token = Some(token.trim().to_owned());
-        Ok(Self(Arc::new(Endpoint { http, location: origin.clone(), origin, token, _socket_path: None })))
+        Ok(Self(
+            Arc::new(Endpoint { http, location: origin.clone(), origin, token, _socket_path: None }),
+            Interface::Api,
+        ))
+    }
+
+    /// Returns a clone whose reads and saves the peer attributes to `interface`.
+    pub fn with_interface(&self, interface: Interface) -> Self {
+        Self(self.0.clone(), interface)
+    }
+
+    /// Calls [`crate::PossessionStore::find_older_version`] on the peer. One of an earlier release has no such store.
+    pub async fn find_possession(&self, query: &PossessionQuery) -> DriveResult<Option<String>> {
+        let call = Call::new(self, Method::GET, POSSESSION_ROUTE).with_json(query);
+        Ok(ignore_absence(call.receive_json().await)?.flatten())
     }
 
     pub(crate) fn get_location(&self) -> &str {
@@ -53,7 +73,10 @@ impl HttpDrive {
     }
 
     pub(crate) fn build_request(&self, method: Method, route: &str) -> RequestBuilder {
-        let request = self.0.http.request(method, format!("{}{route}", self.0.origin));
+        let mut request = self.0.http.request(method, format!("{}{route}", self.0.origin));
+        if let Some(user_agent) = self.1.get_user_agent() {
+            request = request.header(USER_AGENT, user_agent);
+        }
         match &self.0.token {
             Some(token) => request.bearer_auth(token),
             None => request,

@@ -6,7 +6,7 @@ use axum::body::{Body, to_bytes};
 use axum::http::{Request, StatusCode};
 use hyper::service::Service;
 use hyper_util::service::TowerToHyperService;
-use meshdrive_clientsim::{Call, Client, Failure, ProgramId, Reply, UserPeer, check_schedules};
+use meshdrive_clientsim::{Call, Client, Failure, ProgramId, Reply, UserPeer, WithApiReads, check_schedules};
 use meshdrive_core::encryption::SecretKey;
 use meshdrive_core::interface::{Drive, DriveError, WriteMode, WriteOptions};
 
@@ -35,7 +35,13 @@ impl<const HAS_ONE_AGENT: bool> DavClient<HAS_ONE_AGENT> {
 impl<const HAS_ONE_AGENT: bool> Client for DavClient<HAS_ONE_AGENT> {
     async fn start(peer: UserPeer) -> Self {
         let (database, key) = (peer.services.environment.database.clone(), SecretKey::from_bytes([1; 32]));
-        let router = meshdrive_http::webdav::create_router(peer.services.clone(), database, key, &peer.directory);
+        let router = meshdrive_http::webdav::create_router(
+            peer.services.clone(),
+            database,
+            peer.possessions.clone(),
+            key,
+            &peer.directory,
+        );
         Self { peer, router: TowerToHyperService::new(router) }
     }
 
@@ -88,4 +94,9 @@ fn programs_with_their_own_user_agents_lose_no_edit() {
 #[test]
 fn programs_with_one_user_agent_lose_no_edit() {
     check_schedules::<DavClient<true>>(0..100);
+}
+
+#[test]
+fn files_that_were_read_through_the_api_lose_no_edit() {
+    check_schedules::<WithApiReads<DavClient<false>>>(0..60);
 }

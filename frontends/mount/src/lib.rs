@@ -36,7 +36,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use fuser::asynchronous::AsyncAdapter;
 use fuser::{Config, MountOption, Session, SessionUnmounter};
-use meshdrive_client::HttpDrive;
+use meshdrive_client::{HttpDrive, Interface};
 use meshdrive_core::interface::Administration;
 use tokio::task::JoinHandle;
 use tokio_util::task::AbortOnDropHandle;
@@ -66,7 +66,8 @@ impl Mount {
         }
         unsaved.reserve_space();
         let status = drive.get_status().await?;
-        let (drive, processes) = (Arc::new(drive), Arc::new(processes::proc_files::ProcFiles));
+        let (drive, processes) =
+            (Arc::new(drive.with_interface(Interface::Mount)), Arc::new(processes::proc_files::ProcFiles));
         let bases = base_store::BaseStore::open(unsaved.get_directory(), &status, &mount_point, processes.clone())?;
         let lease_records = lease_records::LeaseRecords::open(unsaved.clone(), status.peer.clone())
             .with_context(|| format!("cannot open the lease records in {}", unsaved.get_directory().display()))?;

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use hashlink::LruCache;
-use meshdrive_client::{HttpDrive, VersionOrder, compare_versions};
+use meshdrive_client::{HttpDrive, PossessionQuery, VersionOrder, compare_versions};
 use meshdrive_core::interface::{
     Administration, Consistency, DirectoryPage, Drive, DriveError, DriveResult, FileId, PageRequest, Problem,
     ReadOptions, VersionInfo,
@@ -32,21 +32,29 @@ pub struct Health {
     pub problems: Vec<Problem>,
 }
 
+/// What the mount needs of its peer besides the files.
 #[async_trait]
-pub trait HealthSource: Send + Sync {
+pub trait PeerControl: Send + Sync {
     async fn get_health(&self) -> DriveResult<Health>;
+
+    /// Returns an older version of a file that the user has had through another interface.
+    async fn find_possession(&self, query: &PossessionQuery) -> DriveResult<Option<String>>;
 }
 
 #[async_trait]
-impl HealthSource for HttpDrive {
+impl PeerControl for HttpDrive {
     async fn get_health(&self) -> DriveResult<Health> {
         self.get_status().await.map(|status| Health { is_ready: status.ready, problems: status.problems })
+    }
+
+    async fn find_possession(&self, query: &PossessionQuery) -> DriveResult<Option<String>> {
+        Self::find_possession(self, query).await
     }
 }
 
 pub struct PeerView {
     drive: Arc<dyn Drive>,
-    pub health: Arc<dyn HealthSource>,
+    pub control: Arc<dyn PeerControl>,
     /// Has the versions that the user read or saved in earlier mounts, and through other peers.
     bases: Arc<BaseStore>,
     timeout: Duration,
@@ -59,11 +67,11 @@ pub struct PeerView {
 }
 
 impl PeerView {
-    pub fn new(drive: Arc<dyn Drive>, health: Arc<dyn HealthSource>, bases: Arc<BaseStore>, timeout: Duration) -> Self {
+    pub fn new(drive: Arc<dyn Drive>, control: Arc<dyn PeerControl>, bases: Arc<BaseStore>, timeout: Duration) -> Self {
         let min_versions = Mutex::new(LruCache::new(MAX_MIN_VERSION_COUNT));
         Self {
             drive,
-            health,
+            control,
             bases,
             timeout,
             offline_start_time: Mutex::default(),
@@ -98,7 +106,7 @@ impl PeerView {
     /// Returns the problems that the peer reports, or `None` once it is unresponsive.
     async fn fetch_problems(&self) -> Option<Vec<Problem>> {
         self.silence_start_time.lock().get_or_insert_with(Instant::now);
-        let mut request = pin!(self.health.get_health());
+        let mut request = pin!(self.control.get_health());
         // After a pause of the mount, the peer gets one more interval.
         let mut is_overdue = false;
         loop {

@@ -4,6 +4,7 @@ mod destinations;
 mod directories;
 mod entries;
 mod evidence;
+mod possessions;
 mod pull;
 mod push;
 mod replacement;

@@ -196,6 +196,7 @@ impl Executor {
     }
 
     async fn read_and_save(&self, parts: &[Part]) -> Result<Effects> {
+        let parts = &try_join_all(parts.iter().map(|part| self.add_possession(part))).await?[..];
         let mut snapshots = try_join_all(parts.iter().map(Snapshot::read)).await?;
         for snapshot in &mut snapshots {
             snapshot.conflict = self.describe_refused_edit(snapshot.part).await?;

@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use meshdrive_client::PossessionStore;
 use meshdrive_core::path::DrivePath;
 use meshdrive_drive::Services;
 
@@ -15,6 +16,8 @@ pub type ProgramId = u32;
 pub struct UserPeer {
     /// The peer, which implements `Drive`.
     pub services: Arc<Services>,
+    /// What the peer's clients have had.
+    pub possessions: Arc<PossessionStore>,
     /// The peer's name.
     pub name: String,
     /// An empty directory for the client's local state.
@@ -98,6 +101,10 @@ pub enum Failure {
 /// A front end, as one user runs it.
 #[expect(async_fn_in_trait, reason = "a schedule runs on one thread")]
 pub trait Client: Sized {
+    /// False if the user also reads through another interface. Such a read prevents no refusal, so
+    /// [`crate::Rule::TurnIsSaved`] does not apply.
+    const SEES_ALL_READS: bool = true;
+
     /// Starts the front end, with the state that an earlier one has left in `peer.directory`.
     async fn start(peer: UserPeer) -> Self;
 

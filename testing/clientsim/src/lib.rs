@@ -8,6 +8,7 @@ mod checker;
 mod client;
 mod contents;
 mod office;
+mod other_interface;
 mod schedule;
 
 use std::collections::BTreeMap;
@@ -17,6 +18,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 pub use checker::{Rule, Violation};
 pub use client::{Call, Client, Failure, ProgramId, Reply, UserPeer};
 pub use office::{Office, run_office};
+pub use other_interface::WithApiReads;
 
 /// Replaces the seeds of [`check_schedules`], as `17` or `0..5000`.
 const SEEDS_VARIABLE: &str = "MESHDRIVE_CLIENT_SEEDS";

@@ -7,6 +7,8 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use futures::TryStreamExt;
+use meshdrive_client::PossessionStore;
+use meshdrive_core::encryption::SecretKey;
 use meshdrive_core::ids::PeerId;
 use meshdrive_core::interface::{Consistency, DEFAULT_TIMEOUT, Drive, DriveResult, FileKind, PageRequest, ReadOptions};
 use meshdrive_core::path::DrivePath;
@@ -70,7 +72,8 @@ pub fn run_office<T>(seed: u64, scenario: impl AsyncFnOnce(&Office) -> T) -> T {
         let (name, services) = (format!("peer-{index}"), start_peer(&simulation, PeerId(index), directory.path()));
         let directory = directory.path().join(&name);
         std::fs::create_dir(&directory).expect("the temporary directory is writable");
-        UserPeer { services, name, directory, is_offline: Arc::default() }
+        let possessions = PossessionStore::new(services.environment.database.clone(), SecretKey::from_bytes([2; 32]));
+        UserPeer { services, possessions: possessions.into(), name, directory, is_offline: Arc::default() }
     });
     simulation.run_for(DEFAULT_TIMEOUT);
     let office = Office { peers, servers, simulation };

@@ -191,7 +191,7 @@ impl<C: Client> Schedule<'_, C> {
         let save = std::mem::take(&mut self.save);
         let is_saved = match result {
             Ok(()) => true,
-            Err(Interruption::Failure(Failure::Refused)) if save.is_current => {
+            Err(Interruption::Failure(Failure::Refused)) if save.is_current && C::SEES_ALL_READS => {
                 let detail = format!("user {} was refused an edit of the newest content", self.user);
                 return Err(Violation { rule: Rule::TurnIsSaved, detail });
             }

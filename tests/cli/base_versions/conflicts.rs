@@ -20,8 +20,9 @@ async fn history_shows_each_base_and_whose_version_it_replaced() -> Result<()> {
     ana.run_script(&format!("{fetch}; echo 5 >> plan; meshdrive put plan")).await?;
     ben.run_script("echo 6 | meshdrive append plan").await?;
     ana.run_script(&format!("{fetch}; (echo 0; seq 5) > plan; meshdrive put plan")).await?;
-    // A WebDAV client that has never had the file saves it by removal and rename.
+    // A WebDAV client saves it by removal and rename.
     ben.run_script(fetch).await?;
+    send_request(&ben, "", "dav/plan").await?;
     send_request(&ben, "-X DELETE", "dav/plan").await?;
     send_request(&ben, "-X PUT -d new", "dav/next").await?;
     send_request(&ben, "-X MOVE -H 'Destination: /dav/plan'", "dav/next").await?;

@@ -1,12 +1,14 @@
 //! Finds the files and directories that an entry succeeds. A rename and the replacement of a directory both give content
 //! another file ID.
 
-use std::collections::{HashSet, VecDeque};
+use std::collections::{BTreeSet, HashSet, VecDeque};
 use std::time::Duration;
 
 use futures::TryStreamExt;
+use futures::future::try_join_all;
+use meshdrive_core::ids::DirectoryId;
 use meshdrive_core::interface::{
-    Consistency, Drive, DriveError, DriveResult, FileKind, HistoryPage, MoveTracing, PageRequest, ReadOptions,
+    Consistency, Drive, DriveError, DriveResult, FileId, FileKind, HistoryPage, MoveTracing, PageRequest, ReadOptions,
     VersionInfo,
 };
 use meshdrive_core::path::{DrivePath, fold_name};
@@ -33,6 +35,36 @@ impl Trace {
     pub fn find_content_id(&self, version: &VersionInfo) -> Option<&Option<String>> {
         self.versions.iter().find(|listed| listed.etag == version.etag).map(|listed| &listed.content_id)
     }
+}
+
+/// The names under which a user may have had a file.
+pub struct EarlierNames {
+    /// Each path that the file or a predecessor has had, with the file ID if a history has it.
+    pub files: BTreeSet<(DrivePath, Option<FileId>)>,
+    /// The directories whose place that of the file has taken.
+    pub replaced_directories: BTreeSet<DirectoryId>,
+    /// False if a search has stopped at its bound.
+    pub is_complete: bool,
+}
+
+impl EarlierNames {
+    /// Has only the name that `entry` has now.
+    pub fn from_entry(entry: &VersionInfo) -> Self {
+        let files = BTreeSet::from([(entry.path.clone(), Some(entry.file_id))]);
+        Self { files, replaced_directories: BTreeSet::new(), is_complete: true }
+    }
+}
+
+/// Returns the directories above `path`, innermost first and without the root.
+pub fn list_ancestors(path: &DrivePath) -> Vec<DrivePath> {
+    let get_parent = |path: &DrivePath| path.split_last().map(|(parent, _)| parent).filter(|parent| !parent.is_root());
+    std::iter::successors(get_parent(path), get_parent).collect()
+}
+
+/// Returns the path that `path` has if the directory `ancestor` above it is at `other`.
+pub fn rebase_path(path: &DrivePath, ancestor: &DrivePath, other: &DrivePath) -> Option<DrivePath> {
+    let mut names = path.iterate_names().skip(ancestor.iterate_names().count());
+    names.try_fold(other.clone(), |parent, name| parent.join(name)).ok()
 }
 
 /// Searches the histories of a drive.
@@ -89,6 +121,33 @@ impl Lineage<'_> {
             versions.extend(page.versions);
         }
         Ok(Trace { versions, is_complete: requests.is_empty() })
+    }
+
+    /// Traces the file `entry` and each directory above it, concurrently.
+    pub async fn trace_names(self, entry: &VersionInfo) -> DriveResult<EarlierNames> {
+        let ancestors = list_ancestors(&entry.path);
+        let trace_directory = async |path: &DrivePath| match self.find_last_entry(path).await? {
+            Some(directory) => self.trace_entry(&directory).await,
+            None => Ok(Trace { versions: Vec::new(), is_complete: true }),
+        };
+        let directory_traces = try_join_all(ancestors.iter().map(trace_directory));
+        let (trace, directory_traces) = futures::try_join!(self.trace_entry(entry), directory_traces)?;
+        let mut files = EarlierNames::from_entry(entry).files;
+        files.extend(trace.versions.iter().map(|version| (version.path.clone(), Some(version.file_id))));
+        let paths = BTreeSet::from_iter(files.iter().map(|(path, _)| path.clone()));
+        for (ancestor, trace) in ancestors.iter().zip(&directory_traces) {
+            for other in BTreeSet::from_iter(trace.versions.iter().map(|version| &version.path)) {
+                let members = paths.iter().filter(|path| path.starts_with(ancestor));
+                files.extend(members.filter_map(|path| Some((rebase_path(path, ancestor, other)?, None))));
+            }
+        }
+        let parents = directory_traces.iter().take(1).flat_map(|trace| &trace.versions);
+        let parent_ids = parents.filter_map(|parent| parent.directory_id.as_ref()?.parse().ok());
+        Ok(EarlierNames {
+            files,
+            replaced_directories: parent_ids.filter(|id| *id != entry.file_id.get_directory()).collect(),
+            is_complete: directory_traces.iter().chain([&trace]).all(|trace| trace.is_complete),
+        })
     }
 
     /// Returns the newest version of `path`, which may be a deletion.

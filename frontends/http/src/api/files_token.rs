@@ -4,8 +4,9 @@ use axum::extract::Query;
 use axum::http::{Method, Uri};
 
 /// Any method is permitted at and below these paths.
-const FILE_ROUTES: [&str; 19] = [
+const FILE_ROUTES: [&str; 20] = [
     "/dav",
+    meshdrive_client::POSSESSION_ROUTE,
     "/web",
     "/v1/changes",
     "/v1/conflicts",

@@ -14,6 +14,7 @@ mod files_token;
 mod fragments;
 mod framing;
 mod limits;
+mod possessions;
 mod range_series;
 mod routes;
 mod server;
@@ -21,6 +22,7 @@ mod web;
 
 use std::sync::Arc;
 
+use meshdrive_client::PossessionStore;
 use meshdrive_core::interface::{Administration, Drive};
 
 pub use self::authorization::Tokens;
@@ -43,4 +45,6 @@ pub struct Backend {
     pub drive: Arc<dyn Drive>,
     /// Status and membership.
     pub administration: Arc<dyn Administration>,
+    /// `None` if `drive` calls the API of a peer, which then records the reads and saves.
+    pub possessions: Option<Arc<PossessionStore>>,
 }

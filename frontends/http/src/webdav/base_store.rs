@@ -10,7 +10,7 @@ use std::time::SystemTime;
 
 use axum::http::{HeaderMap, header};
 use jiff::Timestamp;
-use meshdrive_client::{BaseEtag, Bases, FileBases};
+use meshdrive_client::{BaseEtag, Bases, FileBases, Interface};
 use meshdrive_core::codec::{hash_value, truncate_hash};
 use meshdrive_core::encryption::SecretKey;
 use meshdrive_core::environment::{Database, Table};
@@ -59,6 +59,10 @@ impl Client {
             ],
             is_rclone: name == b"rclone",
         }
+    }
+
+    pub(crate) fn get_interface(&self) -> Interface {
+        Interface::WebDav(self.user_id)
     }
 
     /// Returns a key that identifies `path` for this program.

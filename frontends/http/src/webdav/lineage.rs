@@ -1,11 +1,10 @@
 //! Finds what a user has had of a file under another ID: before a rename, or in a directory that was replaced.
 
-use std::collections::BTreeSet;
-
-use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use meshdrive_client::trees::stream_history;
-use meshdrive_client::{Bases, ConflictCopy, Evidence, FileBases, Lineage, SaveDecision, Trace, decide_save};
+use meshdrive_client::{
+    Bases, ConflictCopy, Evidence, FileBases, Lineage, SaveDecision, decide_save, list_ancestors, rebase_path,
+};
 use meshdrive_core::interface::{
     DEFAULT_TIMEOUT, DriveError, DriveResult, Etag, FileKind, MoveTracing, ReadOptions, VersionInfo,
 };
@@ -20,18 +19,6 @@ use crate::webdav::request::DavRequest;
 const MAX_TRACED_VERSIONS: usize = 1000;
 /// Each comparison holds up to 24 MiB.
 const MAX_CONCURRENT_COMPARISONS: usize = 4;
-
-/// Returns the directories above `path`, innermost first and without the root.
-fn list_ancestors(path: &DrivePath) -> Vec<DrivePath> {
-    let get_parent = |path: &DrivePath| path.split_last().map(|(parent, _)| parent).filter(|parent| !parent.is_root());
-    std::iter::successors(get_parent(path), get_parent).collect()
-}
-
-/// Returns the path that `path` has if the directory `ancestor` above it is at `other`.
-fn rebase_path(path: &DrivePath, ancestor: &DrivePath, other: &DrivePath) -> Option<DrivePath> {
-    let mut names = path.iterate_names().skip(ancestor.iterate_names().count());
-    names.try_fold(other.clone(), |parent, name| parent.join(name)).ok()
-}
 
 impl WebDav {
     pub(crate) fn get_lineage(&self) -> Lineage<'_> {
@@ -105,34 +92,18 @@ impl WebDav {
         Ok(origin.is_some_and(|origin| origin.fold() == source.fold()))
     }
 
-    /// Returns a version that the user has had at any earlier path of `replaced` or of a directory above it.
+    /// Returns a version that the user has had at any earlier path of `replaced` or of a directory above it, through
+    /// any interface.
     async fn find_distant_base(&self, request: &DavRequest, replaced: &VersionInfo) -> DriveResult<Option<String>> {
-        let (lineage, ancestors) = (self.get_lineage(), list_ancestors(&replaced.path));
-        let trace_directory = async |path: &DrivePath| match lineage.find_last_entry(path).await? {
-            Some(directory) => lineage.trace_entry(&directory).await,
-            None => Ok(Trace { versions: Vec::new(), is_complete: true }),
-        };
-        let directory_traces = try_join_all(ancestors.iter().map(trace_directory));
-        let (trace, directory_traces) = futures::try_join!(lineage.trace_entry(replaced), directory_traces)?;
-        let mut files =
-            BTreeSet::from_iter(trace.versions.iter().map(|version| (version.path.clone(), Some(version.file_id))));
-        let paths = BTreeSet::from_iter(files.iter().map(|(path, _)| path.clone()));
-        for (ancestor, trace) in ancestors.iter().zip(&directory_traces) {
-            for other in BTreeSet::from_iter(trace.versions.iter().map(|version| &version.path)) {
-                let members = paths.iter().filter(|path| path.starts_with(ancestor));
-                files.extend(members.filter_map(|path| Some((rebase_path(path, ancestor, other)?, None))));
-            }
-        }
-        let etag =
-            files.iter().find_map(|(path, file_id)| self.bases.find_last_version(&request.client, path, *file_id));
-        let is_complete = directory_traces.iter().chain([&trace]).all(|trace| trace.is_complete);
+        let (names, client) = (self.get_lineage().trace_names(replaced).await?, &request.client);
+        let etag = names.files.iter().find_map(|(path, file_id)| self.bases.find_last_version(client, path, *file_id));
         // The file may have had another name in a directory that this one has replaced.
-        let directory_ids =
-            directory_traces.iter().take(1).flat_map(|trace| &trace.versions).flat_map(|version| &version.directory_id);
-        let own_id = replaced.file_id.get_directory().to_string();
         let has_had_member =
-            directory_ids.filter(|id| **id != own_id).any(|id| self.bases.has_had_member(&request.client, id));
-        Ok(etag.or((has_had_member || !is_complete).then(|| Etag::UNMATCHED.to_string())))
+            names.replaced_directories.iter().any(|id| self.bases.has_had_member(client, &id.to_string()));
+        match etag.or((has_had_member || !names.is_complete).then(|| Etag::UNMATCHED.to_string())) {
+            None => Ok(self.possessions.search_names(&*self.drive, client.get_interface(), replaced, &names).await),
+            etag => Ok(etag),
+        }
     }
 
     /// Describes the creation of the first file at `path` in a directory that has taken the place of another one, if it is that.

@@ -30,6 +30,7 @@ use axum::extract::{Request, State};
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use axum::routing::any;
+use meshdrive_client::PossessionStore;
 use meshdrive_core::encryption::SecretKey;
 use meshdrive_core::environment::Database;
 use meshdrive_core::interface::{Body, Drive, DriveError};
@@ -51,6 +52,7 @@ struct WebDav {
     drive: Arc<dyn Drive>,
     locks: Arc<LockTable>,
     bases: BaseStore,
+    possessions: Arc<PossessionStore>,
     dead_properties: PathTable,
     rclone_views: RcloneViews,
     shapefile_saves: ShapefileSaves,
@@ -63,6 +65,7 @@ struct WebDav {
 pub fn create_router(
     drive: Arc<dyn Drive>,
     database: Arc<dyn Database>,
+    possessions: Arc<PossessionStore>,
     key: SecretKey,
     data_directory: &Path,
 ) -> Router {
@@ -73,6 +76,7 @@ pub fn create_router(
         rclone_views: RcloneViews::new(),
         shapefile_saves: ShapefileSaves::new(),
         drive,
+        possessions,
     };
     let add_route = |router: Router<_>, suffix| router.route(&format!("{WEBDAV_PREFIX}{suffix}"), any(handle_request));
     ["", "/", "/{*path}"].into_iter().fold(Router::new(), add_route).with_state(Arc::new(service))

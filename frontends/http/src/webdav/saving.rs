@@ -50,6 +50,7 @@ impl WebDav {
             Ok(saved)
         };
         let saved = save.await.inspect_err(|error| self.record_refusal(request, error))?;
+        self.possessions.record_save(request.client.get_interface(), &saved);
         self.update_durably(request, &saved, |known| {
             record_last_save(known, target.info.as_ref().filter(|_| !has_conflict_copy), &saved);
             record_own_save(known, &saved);
@@ -257,6 +258,7 @@ impl WebDav {
 
     /// Durably records that the client is about to receive the version `info`.
     pub(crate) async fn record_read(&self, request: &DavRequest, info: &VersionInfo) -> DriveResult<()> {
+        self.possessions.record_read(request.client.get_interface(), info);
         let is_changed = self.bases.update_bases(&request.client, &request.path, Some(info.file_id), |known| {
             known.bases.record_read(&info.etag.to_string());
             known.is_reported_missing = false;

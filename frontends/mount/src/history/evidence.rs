@@ -20,7 +20,7 @@ pub fn is_repository_path(path: &DrivePath) -> bool {
 }
 
 impl CallerHistory {
-    /// Adds to the bases of `current` what the user has had of it under other file IDs.
+    /// Adds to the bases of `current` what the user has had of it under other file IDs, or through another interface.
     pub async fn trace_bases(&self, caller: Caller, current: &VersionInfo) -> DriveResult<()> {
         self.trace_bases_below(caller, current, &current.path).await
     }
@@ -38,10 +38,14 @@ impl CallerHistory {
         }
         // Only the statement that the user has never had the file needs the whole history.
         let is_new_to_user = bases.user.get_last_etag().is_none();
-        let trace = match is_new_to_user {
-            true => self.lineage.trace_entry(current).await?,
-            false => Trace { versions: self.lineage.list_recent_versions(current).await?, is_complete: false },
+        let read_trace = async {
+            match is_new_to_user {
+                true => self.lineage.trace_entry(current).await,
+                false => Ok(Trace { versions: self.lineage.list_recent_versions(current).await?, is_complete: false }),
+            }
         };
+        let (trace, possession) =
+            futures::try_join!(read_trace, self.lineage.find_possession(current, is_new_to_user))?;
         let get_row = |version: &VersionInfo| self.store.get_bases(caller.process, &version.file_id.to_string());
         let ancestors = trace.versions.iter().skip_while(|version| version.etag != current.etag);
         let source = ancestors
@@ -67,6 +71,11 @@ impl CallerHistory {
                 self.update_bases(caller, current, |bases| bases.user.record_possession(&Etag::UNMATCHED.to_string()))
             }
             _ => {}
+        }
+        if let Some(etag) = possession
+            && !self.get_bases(caller, current).user.has_save_or_inherited_base()
+        {
+            self.update_bases(caller, current, |bases| bases.user.record_possession(&etag));
         }
         self.traced_etags.lock().insert(current.etag, ());
         Ok(())

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use hashlink::LruCache;
 pub use meshdrive_client::Trace;
-use meshdrive_client::ignore_absence;
+use meshdrive_client::{PossessionQuery, ignore_absence};
 use meshdrive_core::interface::{
     Drive, DriveError, DriveResult, Etag, HistoryPage, MoveTracing, ReadOptions, VersionInfo,
 };
@@ -116,6 +116,12 @@ impl Lineage {
     /// Returns every version at the path of `entry`, and at each path from which one of them was renamed.
     pub async fn trace_entry(&self, entry: &VersionInfo) -> DriveResult<Trace> {
         self.peer_view.run_online(self.get_histories().trace_entry(entry)).await
+    }
+
+    /// Returns an older version of `replaced` that the user has had through another interface.
+    pub async fn find_possession(&self, replaced: &VersionInfo, traces_names: bool) -> DriveResult<Option<String>> {
+        let query = PossessionQuery { replaced: replaced.clone(), traces_names };
+        self.peer_view.run_online(self.peer_view.control.find_possession(&query)).await
     }
 
     /// Returns the IDs of the directories whose place the one at `path` has taken, or `None` if they are too many.

@@ -141,8 +141,9 @@ impl CallerHistory {
     /// Records the first read of `version` through a handle. Returns whether [`Self::record_read_range`] must follow.
     pub fn record_read(&self, caller: Caller, version: &VersionInfo) -> bool {
         let (bases, etag) = (self.get_bases(caller, version), version.etag.to_string());
+        let may_have_older_version = version.version > 1 || bases.has_saved_other_version(&etag);
         // `head` and file managers read a part. That does not show that another program's save rests on this version.
-        if version.size > 0 && bases.has_saved_other_version(&etag) && !bases.is_known_to_user(&etag) {
+        if version.size > 0 && may_have_older_version && !bases.is_known_to_user(&etag) {
             self.set_note(&format_partial_key(&etag), Some(&etag));
         }
         self.update_bases(caller, version, |bases| bases.record_read(&etag));

@@ -8,7 +8,8 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use fuser::Errno;
-use meshdrive_clientsim::{Call, Client, Failure, ProgramId, Reply, UserPeer, check_schedules};
+use meshdrive_client::{Interface, PossessionQuery};
+use meshdrive_clientsim::{Call, Client, Failure, ProgramId, Reply, UserPeer, WithApiReads, check_schedules};
 use meshdrive_core::interface::{DEFAULT_TIMEOUT, DriveResult, Problem};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -17,14 +18,18 @@ use self::processes::SimulatedProcesses;
 use crate::UnsavedStore;
 use crate::base_store::BaseStore;
 use crate::lease_records::LeaseRecords;
-use crate::peer_view::{Health, HealthSource};
+use crate::peer_view::{Health, PeerControl};
 use crate::volume::Volume;
 
 #[async_trait]
-impl HealthSource for UserPeer {
+impl PeerControl for UserPeer {
     async fn get_health(&self) -> DriveResult<Health> {
         let problem = Problem { code: "too_few_servers".to_owned(), detail: String::new(), remedy: String::new() };
         Ok(Health { is_ready: !self.is_offline(), problems: Vec::from_iter(self.is_offline().then_some(problem)) })
+    }
+
+    async fn find_possession(&self, query: &PossessionQuery) -> DriveResult<Option<String>> {
+        self.possessions.find_older_version(&*self.services, Interface::Mount, query).await
     }
 }
 
@@ -65,4 +70,9 @@ impl Client for SimulatedMount {
 #[test]
 fn generated_saves_lose_no_edit_and_turns_are_never_refused() {
     check_schedules::<SimulatedMount>(0..200);
+}
+
+#[test]
+fn files_that_were_read_through_the_api_lose_no_edit() {
+    check_schedules::<WithApiReads<SimulatedMount>>(0..60);
 }

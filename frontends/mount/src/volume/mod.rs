@@ -66,7 +66,7 @@ use crate::lease_records::LeaseRecords;
 use crate::listed_versions::ListedVersions;
 use crate::locks::LockTable;
 use crate::metadata_cache::MetadataCache;
-use crate::peer_view::{HealthSource, PeerView};
+use crate::peer_view::{PeerControl, PeerView};
 use crate::processes::{Caller, ProcessTable};
 use crate::recent_drafts::RecentDrafts;
 
@@ -193,7 +193,7 @@ pub struct Volume {
 
 impl Volume {
     pub fn new(
-        (drive, health): (Arc<dyn Drive>, Arc<dyn HealthSource>),
+        (drive, control): (Arc<dyn Drive>, Arc<dyn PeerControl>),
         processes: Arc<dyn ProcessTable>,
         mount_point: PathBuf,
         unsaved: UnsavedStore,
@@ -202,7 +202,7 @@ impl Volume {
         timeout: Duration,
     ) -> Arc<Self> {
         let kernel_entries = Arc::<KernelEntries>::default();
-        let peer_view = Arc::new(PeerView::new(drive.clone(), health, bases.clone(), timeout));
+        let peer_view = Arc::new(PeerView::new(drive.clone(), control, bases.clone(), timeout));
         Arc::new_cyclic(|shared_self| Self {
             shared_self: shared_self.clone(),
             notifier: OnceLock::new(),

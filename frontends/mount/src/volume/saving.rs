@@ -137,7 +137,7 @@ impl Volume {
         }
         let wait_until_ready = async {
             loop {
-                if let Ok(health) = self.peer_view.health.get_health().await {
+                if let Ok(health) = self.peer_view.control.get_health().await {
                     match health.problems.into_iter().find(|problem| problem.code == "no_space") {
                         Some(problem) => return Err(DriveError::NoSpace(problem.detail)),
                         None if health.is_ready => return Ok(()),

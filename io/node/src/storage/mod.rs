@@ -22,11 +22,11 @@ const RECOVERY: Table = Table(109);
 const DATABASE_FILE: &str = "metadata.sqlite";
 const PINS: Table = Table(100);
 /// What a salvage keeps: the servers' last addresses, the locations of objects, replica references, pins and their
-/// files, the month's traffic, WebDAV's tables, and undone saves.
+/// files, the month's traffic, WebDAV's tables, the versions that clients have had, and undone saves.
 ///
 /// Each of these rows is valid by itself. All that the peer voted for, learned or showed is valid only as a whole, so it
 /// is discarded, and the rules for an empty disk apply.
-const SALVAGED_TABLES: [Table; 13] = [
+const SALVAGED_TABLES: [Table; 15] = [
     Table(0),
     ChunkStore::LOCATION_TABLE,
     Table(60),
@@ -39,6 +39,8 @@ const SALVAGED_TABLES: [Table; 13] = [
     Table(111),
     Table(112),
     Table(113),
+    Table(170),
+    Table(171),
     meshdrive_drive::UNDONE_SAVES,
 ];
 

@@ -21,7 +21,8 @@ use axum::Router;
 use axum::http::{Method, StatusCode, Uri};
 use axum::middleware::map_request;
 use axum::response::Response;
-use axum::routing::post;
+use axum::routing::{get, post};
+use meshdrive_client::POSSESSION_ROUTE;
 use meshdrive_client::wire::{ProblemDetails, UNKNOWN_ROUTE_PREFIX};
 use meshdrive_core::interface::DriveError;
 use utoipa_axum::router::UtoipaMethodRouter;
@@ -30,6 +31,7 @@ use utoipa_axum::routes;
 pub use self::reads::{Delivery, respond_with_content};
 use crate::api::Backend;
 use crate::api::error::{ApiError, respond_with_problem};
+use crate::api::possessions::find_possession;
 use crate::api::web::{compare_upload, move_shapefile, restore_shapefile};
 
 pub(crate) fn list_routes() -> Vec<UtoipaMethodRouter<Backend>> {
@@ -98,6 +100,7 @@ pub fn create_router(backend: Backend) -> Router {
     }
     router
         .route_layer(map_request(parameter_names::check_parameter_names))
+        .route(POSSESSION_ROUTE, get(find_possession))
         .route("/web/comparisons/{*path}", post(compare_upload))
         .route("/web/shapefile-moves", post(move_shapefile))
         .route("/web/shapefile-restores/{*path}", post(restore_shapefile))

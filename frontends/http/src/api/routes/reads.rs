@@ -21,6 +21,7 @@ use crate::api::conditions::check_conditions;
 use crate::api::content_headers::{create_content_headers, respond_with_headers};
 use crate::api::error::{ApiResult, respond_with_problem};
 use crate::api::extract::{EntryPath, Name, Parameters, Parsed};
+use crate::api::possessions::ClientPossessions;
 use crate::api::range_series::RANGE_SERIES;
 
 /// A read of a whole file above this size counts as the start of a series, because its client may resume it.
@@ -60,6 +61,7 @@ pub async fn read_file(
     EntryPath(path): EntryPath,
     Parsed(options): Parsed<ReadOptions>,
     Parameters(query): Parameters<StreamQuery>,
+    possessions: ClientPossessions,
     link_delivery: Option<Extension<Delivery>>,
     request_headers: HeaderMap,
 ) -> ApiResult<Response> {
@@ -79,13 +81,20 @@ pub async fn read_file(
         (None, Some(true)) => Delivery::Streamed,
         (None, _) => Delivery::Complete,
     };
-    let result = respond_with_content(&reader, &request_headers, delivery, options.timeout).await;
+    let respond = async |reader: &Arc<dyn FileReader>| {
+        let response = respond_with_content(reader, &request_headers, delivery, options.timeout).await?;
+        if response.status().is_success() {
+            possessions.record_read(reader.get_info());
+        }
+        Ok(response)
+    };
+    let result = respond(&reader).await;
     // In the first seconds of an outage, a version that a pin has not downloaded yet still counts as available.
     if matches!(result, Err(DriveError::Unavailable(_)))
         && !names_file
         && let Some(fallback) = reader.open_fallback()
     {
-        return Ok(respond_with_content(&fallback, &request_headers, delivery, options.timeout).await?);
+        return Ok(respond(&fallback).await?);
     }
     Ok(result?)
 }

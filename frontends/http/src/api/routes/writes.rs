@@ -19,6 +19,7 @@ use crate::api::Backend;
 use crate::api::error::ApiResult;
 use crate::api::extract::{EntryPath, JsonBody, Parameters, Parsed, Upload};
 use crate::api::framing::{decode_edit, decode_file_set};
+use crate::api::possessions::ClientPossessions;
 
 /// The reply to a write.
 #[derive(IntoResponses)]
@@ -65,13 +66,14 @@ fn reject_offset(query: &PatchQuery) -> DriveResult<()> {
 )]
 pub async fn replace_file(
     State(backend): State<Backend>,
+    possessions: ClientPossessions,
     EntryPath(path): EntryPath,
     Parameters(query): Parameters<PatchQuery>,
     Parsed(options): Parsed<WriteOptions>,
     Upload(body): Upload,
 ) -> ApiResult<Saved> {
     reject_offset(&query)?;
-    Ok(backend.drive.write_file(&path, WriteMode::Replace, body, options).await?.into())
+    Ok(possessions.record_write(backend.drive.write_file(&path, WriteMode::Replace, body, options).await?, true).into())
 }
 
 /// Append to a file atomically, creating it if needed
@@ -81,13 +83,14 @@ pub async fn replace_file(
 )]
 pub async fn append_to_file(
     State(backend): State<Backend>,
+    possessions: ClientPossessions,
     EntryPath(path): EntryPath,
     Parameters(query): Parameters<PatchQuery>,
     Parsed(options): Parsed<WriteOptions>,
     Upload(body): Upload,
 ) -> ApiResult<Saved> {
     reject_offset(&query)?;
-    Ok(backend.drive.write_file(&path, WriteMode::Append, body, options).await?.into())
+    Ok(possessions.record_write(backend.drive.write_file(&path, WriteMode::Append, body, options).await?, false).into())
 }
 
 /// Overwrite a byte range
@@ -99,6 +102,7 @@ pub async fn append_to_file(
 )]
 pub async fn patch_file(
     State(backend): State<Backend>,
+    possessions: ClientPossessions,
     EntryPath(path): EntryPath,
     Parameters(query): Parameters<PatchQuery>,
     Parsed(options): Parsed<WriteOptions>,
@@ -106,7 +110,9 @@ pub async fn patch_file(
 ) -> ApiResult<Saved> {
     let offset =
         query.offset.ok_or_else(|| DriveError::InvalidRequest("PATCH needs the parameter offset".to_owned()))?;
-    Ok(backend.drive.write_file(&path, WriteMode::Patch { offset }, body, options).await?.into())
+    Ok(possessions
+        .record_write(backend.drive.write_file(&path, WriteMode::Patch { offset }, body, options).await?, false)
+        .into())
 }
 
 /// Overwrite several byte ranges and set the size, as one version
@@ -122,12 +128,13 @@ pub async fn patch_file(
 )]
 pub async fn edit_file(
     State(backend): State<Backend>,
+    possessions: ClientPossessions,
     EntryPath(path): EntryPath,
     Parsed(options): Parsed<WriteOptions>,
     Upload(body): Upload,
 ) -> ApiResult<Saved> {
     let (mode, body) = decode_edit(body).await?;
-    Ok(backend.drive.write_file(&path, mode, body, options).await?.into())
+    Ok(possessions.record_write(backend.drive.write_file(&path, mode, body, options).await?, false).into())
 }
 
 /// Save the content of an earlier version as a new version
@@ -180,6 +187,7 @@ pub async fn restore_file(
 )]
 pub async fn write_file_set(
     State(backend): State<Backend>,
+    possessions: ClientPossessions,
     Parsed(options): Parsed<WriteOptions>,
     Upload(body): Upload,
 ) -> ApiResult<Json<VersionList>> {
@@ -195,7 +203,11 @@ pub async fn write_file_set(
         };
         FileSetPart { attributes, ..part }
     });
-    Ok(Json(VersionList { versions: backend.drive.write_file_set(parts.boxed(), options).await? }))
+    let versions = backend.drive.write_file_set(parts.boxed(), options).await?.into_iter().map(|version| {
+        let is_replacement = !version.deleted && version.conflict.is_none();
+        possessions.record_write(version, is_replacement)
+    });
+    Ok(Json(VersionList { versions: versions.collect() }))
 }
 
 /// Set the modification time or mode of a file or directory
