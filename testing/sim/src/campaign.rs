@@ -6,7 +6,7 @@ use std::num::NonZero;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
-use meshdrive_sim::{Rule, Statistics, Violation, is_resave_schedule, is_restore_schedule, run_schedule};
+use meshdrive_sim::{Rule, Statistics, Violation, has_profile, is_resave_schedule, is_restore_schedule, run_schedule};
 use parking_lot::Mutex;
 
 /// Three seeds in this many run twice, to verify determinism: one of each kind of schedule.
@@ -41,6 +41,9 @@ pub struct CampaignOptions {
     /// Skips the seeds that do not check the repetition of undone saves and revocations.
     #[arg(long, conflicts_with = "only_restores")]
     pub only_resaves: bool,
+    /// Skips the seeds that do not select this profile, such as "moved directories".
+    #[arg(long, conflicts_with_all = ["only_restores", "only_resaves"])]
+    pub profile: Option<String>,
 }
 
 #[derive(Default)]
@@ -75,6 +78,7 @@ pub fn run_campaign(options: &CampaignOptions) -> anyhow::Result<bool> {
             let seeds =
                 std::iter::from_fn(take_seed).filter(|&seed| !options.only_restores || is_restore_schedule(seed));
             let seeds = seeds.filter(|&seed| !options.only_resaves || is_resave_schedule(seed));
+            let seeds = seeds.filter(|&seed| options.profile.as_ref().is_none_or(|name| has_profile(seed, name)));
             scope.spawn(|| seeds.for_each(|seed| run_seed(seed, &totals)));
         }
     });

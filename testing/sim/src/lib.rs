@@ -75,6 +75,13 @@ pub fn is_resave_schedule(seed: u64) -> bool {
     seed % RESAVE_SCHEDULE_INTERVAL == 1
 }
 
+/// Returns whether `seed` selects a schedule with the profile `name`.
+pub fn has_profile(seed: u64, name: &str) -> bool {
+    !is_restore_schedule(seed)
+        && !is_resave_schedule(seed)
+        && Plan::generate(&Simulation::new(seed)).profile.name == name
+}
+
 /// Returns the checker and the hash of the trace.
 fn run_fault_schedule(simulation: &Simulation) -> (Arc<Checker>, u64) {
     let cluster = Cluster::start(simulation.get_world(), Plan::generate(simulation));

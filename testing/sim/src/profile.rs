@@ -64,7 +64,7 @@ pub enum Fault {
 }
 
 pub struct Profile {
-    name: &'static str,
+    pub name: &'static str,
     pub server_counts: &'static [u32],
     /// Without announcements a Prepare waits about 300 ms for its predecessor, so a faster pace would decide little.
     pub min_pace_ms: f64,

@@ -6,6 +6,7 @@ mod ballots;
 mod boot_ids;
 mod bytes;
 mod events;
+mod paths;
 mod reads;
 mod replicas;
 mod requests;
@@ -24,6 +25,7 @@ use parking_lot::{Mutex, MutexGuard};
 
 pub use self::ballots::{Promise, Responder};
 pub use self::bytes::Effect;
+pub use self::paths::CallStart;
 pub use self::requests::Preconditions;
 
 /// A property that every schedule must have.
@@ -49,6 +51,9 @@ pub enum Rule {
     RequestAppliesOnce,
     /// Invariant 3 and P2: versions rise by 1, and each builds on the base that its client named.
     LinearHistory,
+    /// No call writes, leases or is refused through a directory link that had ended when it began, and a version names
+    /// each mark above it that had returned by then.
+    PathsAreCurrent,
     /// Invariant 3 and P2: epochs never fall, a stale lease writes nothing, and a lease lasts its lifetime.
     LeasesFence,
     /// Invariant 4: after a cutover, no record under an older key becomes decided. An acceptor that has the
@@ -154,6 +159,7 @@ pub struct Model {
     /// The highest incarnations that any promise has shown.
     incarnations: BTreeMap<(ShardId, Generation), IncarnationVector>,
     files: BTreeMap<FileKey, versions::File>,
+    paths: paths::Paths,
     requests: requests::Requests,
     replicas: replicas::Replicas,
     watermarks: reads::ReadWatermarks,
@@ -182,6 +188,7 @@ impl Checker {
             logs,
             incarnations,
             files,
+            paths: Default::default(),
             requests,
             replicas,
             watermarks,

@@ -222,6 +222,7 @@ impl Model {
         self.replicas.add_version(file_key, version, self.world.get_time());
         self.add_request_id(file_key, entry.request_id)?;
         self.mark_applied(entry.request_id)?;
+        self.check_entry_path(file_key, entry)?;
         self.check_preconditions(file_key, entry)?;
         self.files.entry(file_key).or_default().entries.push(entry.clone());
         Ok(())

@@ -1,14 +1,13 @@
 //! Writes of every kind beside the moves of their directories, and the check of the file that each one changed.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use futures::future::{join, join_all};
-use meshdrive_core::encryption::SecretKey;
-use meshdrive_core::ids::{DirectoryId, FileKey};
-use meshdrive_core::path::{DrivePath, derive_file_key};
+use meshdrive_core::interface::WriteOptions;
 
 use super::{Client, Target, Write};
-use crate::checker::{CheckResult, Model, ensure};
+use crate::Services;
+use crate::checker::CallStart;
 use crate::random::Distributions;
 
 const ROTATED_DIRECTORIES: [&str; 3] = ["p", "q", "p/r"];
@@ -16,38 +15,78 @@ const ROTATED_FILES: [&str; 4] = ["p/f", "p/g", "q/f", "p/r/f"];
 /// Files move among these. One is in another directory, so that a listing does not see every log that links two names.
 const RENAMED_FILES: [&str; 6] = ["t/1", "t/2", "t/3", "t/4", "t/5", "u/1"];
 
-/// The number of versions that each log had when a request began.
-pub(super) struct VersionCounts(BTreeMap<FileKey, usize>);
-
-impl VersionCounts {
-    pub fn capture(model: &Model) -> Self {
-        Self(model.list_file_keys().into_iter().map(|file_key| (file_key, model.get_entries(file_key).len())).collect())
-    }
-
-    /// Checks that `path` has led to `changed_key` at some time since the request began.
-    pub fn check_path(
-        &self,
-        model: &Model,
-        naming_key: &SecretKey,
-        path: &DrivePath,
-        changed_key: FileKey,
-    ) -> CheckResult {
-        let (mut directories, mut file_keys) = (BTreeSet::from([DirectoryId::ROOT]), Vec::new());
-        for name in path.iterate_names() {
-            file_keys = directories.iter().map(|&directory| derive_file_key(naming_key, directory, name)).collect();
-            let list_entries = |file_key: &FileKey| {
-                &model.get_entries(*file_key)[self.0.get(file_key).map_or(0, |count| count.saturating_sub(1))..]
-            };
-            directories = file_keys.iter().flat_map(list_entries).filter_map(|entry| entry.directory_id).collect();
-        }
-        ensure!(file_keys.contains(&changed_key), LinearHistory, "a write to {path:?} changes {changed_key:?}");
-        Ok(())
-    }
-}
-
 impl Client {
-    /// Reads the bases of a write, and has another peer move a directory before, during or after that write.
+    pub(super) fn capture_start(&self) -> CallStart {
+        let naming_key = self.cluster.get_services(self.peer).and_then(|services| services.roster.get_naming_key());
+        self.cluster.checker.lock_model().capture_start(naming_key)
+    }
+
+    /// Changes a directory before, during or after a call below it.
     pub(super) async fn write_beside_move(&self) {
+        let other = Self { peer: self.cluster.world.generate_choice(&self.cluster.client_peers), ..self.clone() };
+        match self.cluster.world.generate_range(0..10) {
+            0 => self.write_after_replacement(&other).await,
+            1 => self.lease_beside_move(&other).await,
+            2 => {
+                other.mark_directory(self.cluster.world.generate_choice(&ROTATED_DIRECTORIES)).await;
+                let path = self.cluster.world.generate_choice(&ROTATED_FILES);
+                _ = self.submit_write(Write::Append(Target::new(path))).await;
+            }
+            _ => self.save_beside_move(&other).await,
+        }
+    }
+
+    pub async fn mark_directory(&self, path: &str) {
+        let (path, timeout) = (Target::new(path).path, self.timeout);
+        let mark = async move |services: Arc<Services>| services.namespace.mark_directory(&path, timeout).await;
+        if let Some(Ok(mark)) = self.cluster.run_on_peer(self.peer, mark).await {
+            self.cluster.checker.lock_model().add_mark(mark);
+        }
+    }
+
+    /// Has `remover` remove a directory that this client has just emptied, and move another one to its name.
+    async fn write_after_replacement(&self, remover: &Self) {
+        _ = remover.submit_write(Write::CreateDirectory(Target::new("q"))).await;
+        _ = self.submit_write(Write::Append(Target::new("s/f"))).await;
+        _ = self.submit_write(Write::Delete(self.read_target("s/f").await)).await;
+        if remover.submit_write(Write::RemoveDirectory(Target::new("s"))).await.is_ok() {
+            _ = remover.submit_write(remover.plan_move("q", "s").await).await;
+            _ = self.submit_write(Write::Append(Target::new("s/f"))).await;
+        }
+    }
+
+    /// Acquires or renews a lease before and after `mover` has moved its directory.
+    async fn lease_beside_move(&self, mover: &Self) {
+        let (world, timeout, ttl) = (&self.cluster.world, self.timeout, self.cluster.plan.pace * 3);
+        let path = Target::new(world.generate_choice(&ROTATED_FILES)).path;
+        let get_lease = async |lease_epoch: Option<u64>| {
+            let (start, own_path) = (self.capture_start(), path.clone());
+            let call = async move |services: Arc<Services>| match lease_epoch {
+                Some(epoch) => services.namespace.renew_lease(&own_path, epoch, timeout).await,
+                None => {
+                    let options = WriteOptions { timeout, ..WriteOptions::default() };
+                    services.namespace.acquire_lease(&own_path, ttl, options).await
+                }
+            };
+            let grant = self.cluster.run_on_peer(self.peer, call).await?.ok()?;
+            self.cluster.checker.check(|model| start.check_path(model, &path, grant.file_id.0));
+            Some(grant.lease_epoch)
+        };
+        let lease_epoch = if world.generate_bool(0.5) { get_lease(None).await } else { None };
+        mover.rotate_directory().await;
+        get_lease(lease_epoch).await;
+    }
+
+    async fn rotate_directory(&self) {
+        let world = &self.cluster.world;
+        let names = world.generate_sample(&ROTATED_DIRECTORIES, 2);
+        let unused_name = format!("old-{}", world.generate_range(0..u32::MAX));
+        let destination = if world.generate_bool(0.5) { names[1] } else { &unused_name };
+        _ = self.submit_write(self.plan_move(names[0], destination).await).await;
+    }
+
+    /// Reads the bases of a write, and has `mover` move a directory before, during or after that write.
+    async fn save_beside_move(&self, mover: &Self) {
         let world = &self.cluster.world;
         let paths = world.generate_sample(&ROTATED_FILES, 2);
         let (target, other) = join(self.read_target(paths[0]), self.read_target(paths[1])).await;
@@ -58,13 +97,10 @@ impl Client {
             2 => Write::Delete(target),
             3 => Write::FileSet(vec![other, target]),
             4 => Write::Move { source: target, destination: other },
+            5 => Write::Patch(0, target),
             _ => Write::Append(Target::new(paths[0])),
         };
-        let mover = Self { peer: world.generate_choice(&self.cluster.client_peers), ..self.clone() };
-        let names = world.generate_sample(&ROTATED_DIRECTORIES, 2);
-        let unused_name = format!("old-{}", world.generate_range(0..u32::MAX));
-        let destination = if world.generate_bool(0.5) { names[1] } else { &unused_name };
-        let directory_move = async { mover.submit_write(mover.plan_move(names[0], destination).await).await };
+        let directory_move = mover.rotate_directory();
         match world.generate_range(0..3) {
             0 => _ = join(directory_move, self.submit_write(write)).await,
             1 => _ = (directory_move.await, self.submit_write(write).await),

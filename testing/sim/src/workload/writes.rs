@@ -14,10 +14,9 @@ use meshdrive_core::interface::{
 use meshdrive_core::path::DrivePath;
 use meshdrive_metadata::namespace::BaseRule;
 
-use super::paths::VersionCounts;
 use super::{Client, FILE_PATHS};
 use crate::Services;
-use crate::checker::{CheckResult, Effect, Model, Preconditions, ensure};
+use crate::checker::{CallStart, CheckResult, Effect, Model, Preconditions, ensure};
 use crate::random::Distributions;
 
 /// Above the 4 MiB up to which the acceptors hold a whole tree.
@@ -167,19 +166,25 @@ impl Write {
         Ok(vec![info?])
     }
 
+    /// Checks that the version which refuses a write is one to which its path has led.
+    fn check_refusal(model: &Model, start: &CallStart, error: &DriveError) -> CheckResult {
+        let (DriveError::StaleVersion(Some(current)) | DriveError::PreconditionRequired(current)) = error else {
+            return Ok(());
+        };
+        start.check_path(model, &current.path, current.file_id.0)
+    }
+
     fn check_success(
         &self,
         model: &mut Model,
         services: &Services,
-        (request_id, version_counts): (RequestId, &VersionCounts),
+        (request_id, start): (RequestId, &CallStart),
         infos: &[VersionInfo],
     ) -> CheckResult {
         for (index, info) in infos.iter().enumerate() {
             let (file_key, entry) = model.find_saved_entry(info)?;
             let target = if let Self::FileSet(targets) = self { &targets[index] } else { self.get_primary_target() };
-            if let Ok(naming_key) = services.namespace.get_naming_key() {
-                version_counts.check_path(model, &naming_key, &target.path, file_key)?;
-            }
+            start.check_path(model, &target.path, file_key)?;
             model.add_delivery(&services.environment, file_key, &entry);
             model.add_saved_path(file_key, entry.version, &target.path);
             if index > 0 || entry.request_id == request_id {
@@ -221,14 +226,13 @@ impl Client {
         let request_id = RequestId(truncate_hash(hash_value("request id", &(member, &key))));
         let effect = write.generate_effect(|| self.generate_body());
         checker.lock_model().begin_request(request_id, write.get_preconditions(), effect.clone());
-        let version_counts = Arc::new(VersionCounts::capture(&checker.lock_model()));
+        let start = Arc::new(self.capture_start());
+        checker.lock_model().add_request_path(request_id, (*start).clone(), write.get_primary_target().path.clone());
         let has_fixed_log = FILE_PATHS.contains(&write.get_primary_target().path.as_str());
         let (write, mut client) = (Arc::new(write), self.clone());
         let (mut may_be_applied, mut result) = (false, Ok(()));
         for call_count in 1..=max_call_count {
-            result = client
-                .call_peer(write.clone(), effect.clone(), key.clone(), (request_id, version_counts.clone()))
-                .await;
+            result = client.call_peer(write.clone(), effect.clone(), key.clone(), (request_id, start.clone())).await;
             let is_unknown = result == Err(DriveError::OutcomeUnknown);
             may_be_applied |= is_unknown || result.is_ok();
             // A refusal covers earlier calls only if its reason is a superseded version.
@@ -259,13 +263,15 @@ impl Client {
         write: Arc<Write>,
         effect: Effect,
         key: String,
-        (request_id, version_counts): (RequestId, Arc<VersionCounts>),
+        (request_id, start): (RequestId, Arc<CallStart>),
     ) -> DriveResult<()> {
         let (checker, timeout) = (self.cluster.checker.clone(), self.timeout);
         tracing::info!(peer = %self.peer, ?request_id, ?write, ?timeout, "call");
         let result = self.cluster.run_on_peer(self.peer, async move |services| {
-            let infos = write.execute(&services, effect, key, timeout).await?;
-            checker.check(|model| write.check_success(model, &services, (request_id, &version_counts), &infos));
+            let result = write.execute(&services, effect, key, timeout).await;
+            let infos =
+                result.inspect_err(|error| checker.check(|model| Write::check_refusal(model, &start, error)))?;
+            checker.check(|model| write.check_success(model, &services, (request_id, &start), &infos));
             Ok(())
         });
         let result = result.await.unwrap_or(Err(DriveError::OutcomeUnknown));
