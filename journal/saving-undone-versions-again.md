@@ -68,8 +68,25 @@ With 8 of 9 servers restored, the ninth handed back version 3 without its conten
 kept, since version 3 proves it an ancestor. So nothing saved it, and `sync`, `get` and the pin dropped it once an operator had restored version 1.
 The simulator's check had exempted this case; it no longer does.
 
-Such a version now becomes a conflict copy. It does not replace version 3, whose content another laptop may still bring. The peer lists its cached
-versions as soon as it learns of the epoch, before reads move on. That list is in memory: a restart before the copy can still lose a superseded version.
+The first fix made such a version a conflict copy, from a list that the peer built in memory when it learned of the epoch. `last_readable_version_is_lost_after_partial_restore`
+passed three times, and then lacked version 2 of 3 in 5 files, at a load of 50 to 125. That run left no log. The code had a race that fits it: the list was built
+by a task of its own, and nothing kept the pin from taking the operator's version 4 first. `sync` and `get` were not protected at all.
 
-The fix is incomplete. `last_readable_version_is_lost_after_partial_restore` passed three times, and then lacked version 2 of 3 in 5 files after 60 s, on a machine with a load
-of 50 to 125. The cause is not known, so the script is a known issue again.
+**Rule.** A local copy is dropped only if the drive serves that version or one that *supersedes* it, has saved it again, or has expired or purged it.
+"A proven descendant" was the first wording, and is too weak: the operator's version 4 descends from version 2, and is served.
+
+| Option | Result |
+| --- | --- |
+| Only a served descendant of the copy's own epoch counts | Safe, but after each cold start an offline `get` leaves a needless copy of every changed file. It also misses 3 lost disks, which begin no epoch. |
+| The same, and each peer stores which versions it has checked | A row for each cached file, and still no proof for files fetched after the check |
+| The writer confirms its base with the holders | A round trip for each blind overwrite after a restart |
+| **The writer records, without a message, that it could not read its base** | Chosen. The lineage carries the highest such version. A needless mark only costs the holders of old copies a lookup. |
+
+- The shortcut "a higher version of the same epoch" is gone from the clients, so they ask their own peer once for each replaced file.
+- The batch that stores a head which does not supersede a held version also stores that version, in the table of undone saves. So no task has to win a race, a restart
+  loses nothing, and the separate list, its retries and its way of saving a copy are deleted.
+- A lost version becomes a conflict copy, and never replaces its successor, whose content another laptop may still bring.
+- The deletion of a moved file supersedes its source only if the destination is served.
+
+**Limit.** A writer trusts the receipts of holders that it believes to be running. If it replaces a file in the seconds before it notices that all of them have failed, the result
+equals a replacement just before that failure.

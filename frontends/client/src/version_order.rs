@@ -1,7 +1,7 @@
 //! Compares a version that a client has with the one that the drive shows.
 //!
-//! A restore from backups undoes versions and uses their numbers again, so numbers order only the versions of one
-//! history epoch. For any other pair the peer decides.
+//! A restore from backups undoes versions and uses their numbers again, and a higher version may have replaced one whose
+//! content was lost. So the peer decides.
 
 use std::time::Duration;
 
@@ -26,7 +26,7 @@ pub enum VersionOrder {
 
 /// Compares `shown`, which is `None` if the drive shows no file, with the client's version `base`.
 ///
-/// It asks the peer only if the etags prove nothing. The peer needs no quorum if it has a descendant of `base`.
+/// The peer sends no message if it can read a version that supersedes `base`.
 pub async fn compare_versions(
     drive: &dyn Drive,
     base: VersionRef,
@@ -38,9 +38,6 @@ pub async fn compare_versions(
         return Ok(VersionOrder::Same);
     }
     let is_higher = etag.is_some_and(|etag| etag.get_version() > base.etag.get_version());
-    if is_higher && etag.is_some_and(|etag| etag.get_epoch() == base.etag.get_epoch()) {
-        return Ok(VersionOrder::Newer);
-    }
     Ok(match drive.get_version_status(base, timeout).await? {
         VersionStatus::Undone => VersionOrder::Undone,
         VersionStatus::SavedAgain => VersionOrder::SavedAgain,

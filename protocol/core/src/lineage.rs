@@ -35,13 +35,15 @@ pub struct Lineage {
     ancestors: Vec<Ancestor>,
     /// The undone version that this one saves again.
     original: Option<Box<(FileKey, Ancestor)>>,
+    /// The highest ancestor that was replaced while its content was not known to be readable, or 0.
+    unread_version: Version,
 }
 
 impl Lineage {
     /// Returns the input of [`Self::follow`] for a save of the undone version `etag` of `file_key`, which has this lineage.
     pub fn describe_original(&self, file_key: FileKey, etag: Etag) -> Self {
         let ancestors = [etag.into()].into_iter().chain(self.ancestors.iter().copied()).collect();
-        Self { epoch: self.epoch, ancestors, original: Some(Box::new((file_key, etag.into()))) }
+        Self { ancestors, original: Some(Box::new((file_key, etag.into()))), ..*self }
     }
 
     /// Returns the lineage of a version of `file_key` that is proposed in `epoch` after `base`.
@@ -60,7 +62,19 @@ impl Lineage {
             }
         }
         ancestors.truncate(MAX_ANCESTOR_COUNT);
-        Self { epoch, ancestors, original: self.original.clone() }
+        let lineages = base.map(|(_, base)| base).into_iter().chain(is_same_log.then_some(self));
+        let unread_version = lineages.map(|lineage| lineage.unread_version).max().unwrap_or(0);
+        Self { epoch, ancestors, original: self.original.clone(), unread_version }
+    }
+
+    /// Records that the content of the ancestor `version` may have been lost when it was replaced.
+    pub fn with_unread_version(self, version: Version) -> Self {
+        Self { unread_version: self.unread_version.max(version), ..self }
+    }
+
+    /// Returns whether the ancestor `version`, and each later one, was readable when it was replaced.
+    pub fn has_read_from(&self, version: Version) -> bool {
+        version > self.unread_version
     }
 
     /// Returns whether the version `etag`, which has this lineage, is proven to be `other` or to descend from it.
@@ -126,6 +140,13 @@ mod tests {
         let (etag, lineage) = save_after(Some(&save_after(None, 1, None)), 1, None);
         let copy = lineage.describe_original(FILE, etag).follow(FileKey::from_bytes([1; 32]), EpochId(2), None);
         assert_eq!((copy.get_original(), copy.ancestors), (Some((FILE, etag)), Vec::new()));
+    }
+
+    #[test]
+    fn descendants_inherit_the_unread_version() {
+        let (etag, lineage) = save_after(Some(&save_after(Some(&save_after(None, 0, None)), 0, None)), 0, None);
+        let (_, descendant) = save_after(Some(&(etag, lineage.with_unread_version(2))), 1, None);
+        assert_eq!([1, 2, 3].map(|version| descendant.has_read_from(version)), [false, false, true]);
     }
 
     #[test]

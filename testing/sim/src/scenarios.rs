@@ -10,6 +10,7 @@ mod fast_commits;
 mod lease_endings;
 mod leases;
 mod listings;
+mod lost_content;
 mod moved_directories;
 mod namespace;
 mod orphans;

@@ -87,6 +87,20 @@ impl BlockService {
         ConfirmReply { boot_id: self.environment.boot_id, stripes, empty_stripes }
     }
 
+    /// Returns whether each stripe of `content` is on this peer or has a known live holder. It sends no message.
+    pub async fn is_readable(&self, file_key: FileKey, content: &Content) -> bool {
+        let missing = self.build_query(file_key, content).missing;
+        missing.0 == 0 || missing.0 & !self.find_local_stripes(content.root).await.0 == 0
+    }
+
+    /// Returns whether live servers retain every stripe of `content`. This peer's cache does not count.
+    pub async fn is_served(&self, file_key: FileKey, content: &Content, timeout: Duration) -> bool {
+        let mut queries = [self.build_query(file_key, content)];
+        queries[0].missing.0 &= !self.find_retained_stripes(file_key, content.root).await.0;
+        self.resolve_queries(&mut queries, timeout).await;
+        queries[0].is_resolved()
+    }
+
     /// Returns `content` with the holders that have it now, which repair may have chosen since the save.
     ///
     /// It sends no message while each stripe has a holder whose receipt is still valid.

@@ -78,7 +78,7 @@ pub struct HeadStore {
     pub(crate) shard_fingerprints: Vec<DiskMutex<Fingerprint>>,
     observers: RwLock<Arc<[Arc<HeadObserver>]>>,
     change_observers: RwLock<Vec<ChangeObserver>>,
-    write_hook: RwLock<Option<WriteHook>>,
+    write_hooks: RwLock<Vec<WriteHook>>,
     writer: RwLock<Option<HeadWriter>>,
     /// The epoch of each shard's heads. It changes only under the shard's lock.
     pub(super) state_epochs: Vec<Mutex<StateEpoch>>,
@@ -107,7 +107,7 @@ impl HeadStore {
             shard_fingerprints,
             observers: RwLock::default(),
             change_observers: RwLock::default(),
-            write_hook: RwLock::default(),
+            write_hooks: RwLock::default(),
             writer: RwLock::default(),
             startup_lock: Arc::default(),
             rewind_hook: RwLock::default(),
@@ -289,9 +289,7 @@ impl HeadStore {
             return database.write(batch);
         };
         batch.put(table, key, head);
-        if let Some(write_hook) = &*self.write_hook.read() {
-            write_hook(previous_head, head, &mut batch);
-        }
+        self.write_hooks.read().iter().for_each(|hook| hook(previous_head, head, &mut batch));
         match &*self.writer.read() {
             Some(write_batch) => write_batch(previous_head, head, batch),
             None => database.write(batch),
@@ -322,8 +320,8 @@ impl HeadStore {
     }
 
     /// Calls `hook` under the shard's lock for each new head, before it is readable. It must not call this store.
-    pub fn set_write_hook(&self, hook: WriteHook) {
-        *self.write_hook.write() = Some(hook);
+    pub fn add_write_hook(&self, hook: WriteHook) {
+        self.write_hooks.write().push(hook);
     }
 
     /// Leaves the write of each new head to `writer`, which runs under the shard's lock. It may only read heads.

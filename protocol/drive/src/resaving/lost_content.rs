@@ -1,8 +1,7 @@
-//! Gives the servers the content of versions that have outlasted a restore without it.
+//! Keeps the versions that this peer has read, saved or pinned, when the servers may have lost their content.
 //!
-//! A server that was not restored hands its records back, but need not be a holder. So in each new epoch, a peer checks
-//! that the holders still have the versions which it has read, saved or pinned. A version that the history lacks, and whose
-//! successors have no content, becomes a conflict copy.
+//! A server that was not restored hands its records back, but need not be a holder. So in each new epoch, a peer has the
+//! holders confirm those versions. It also checks one whenever a head arrives that does not supersede it.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -12,12 +11,15 @@ use futures::future::join_all;
 use meshdrive_core::backoff::Backoff;
 use meshdrive_core::content::StripeSet;
 use meshdrive_core::entry::Entry;
-use meshdrive_core::environment::{Senders, Table};
+use meshdrive_core::environment::{Senders, Table, WriteBatch};
 use meshdrive_core::epoch::EpochId;
 use meshdrive_core::ids::{FileKey, PeerId, ShardId};
-use meshdrive_core::interface::DriveResult;
+use meshdrive_core::interface::{DriveResult, VersionStatus};
 use meshdrive_core::record::{LogId, Record};
+use meshdrive_core::roster::PeerKind;
+use meshdrive_metadata::namespace::FileVersion;
 
+use super::undone_saves::UndoneSave;
 use super::{Resaver, STEP_TIMEOUT};
 
 /// Maps a big-endian shard ID to the last epoch in which this peer has checked it.
@@ -26,13 +28,51 @@ const PAGE_LENGTH: usize = 256;
 const PAGE_PAUSE: Duration = Duration::from_millis(1);
 /// The first delay lets the restarted servers connect to each other.
 const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_secs(3), Duration::from_secs(600));
-/// The most later versions that are searched for one with content.
-const MAX_SUCCESSOR_COUNT: u64 = 64;
+
+/// Iterates over the entry of `head` and that of its intent.
+fn iterate_entries(head: &Record) -> impl Iterator<Item = &Entry> {
+    head.entry.iter().chain(head.get_intent().map(|intent| &intent.entry))
+}
 
 impl Resaver {
+    /// Adds a row to `batch`, which stores `head`, for each held version that `head` is the first not to supersede. So the
+    /// row precedes every read and every update of a pin that could drop the version.
+    pub(super) fn keep_held_versions(&self, previous_head: &Record, head: &Record, batch: &mut WriteBatch) {
+        let Some(file_key) = head.get_file_key().filter(|file_key| !file_key.is_internal()) else { return };
+        let (roster, peer_id) = (self.roster.get_roster(), self.environment.peer_id);
+        // A server gets every head of the drive, and its cache serves other peers.
+        let entries = match roster.get_peer(peer_id).is_some_and(|peer| peer.kind == PeerKind::Server) {
+            true => Vec::from_iter(self.metadata_reader.get_pinned_entry(file_key)),
+            false => self.metadata_reader.list_held_entries(file_key),
+        };
+        for entry in entries.into_iter().filter(|entry| entry.version > head.get_expired_version()) {
+            // Without the key of a later version, the result is unknown.
+            let is_superseded_by = |head: &Record| {
+                let later = iterate_entries(head).filter(|later| later.version > entry.version).last();
+                let Some(later) = later else { return Some(true) };
+                Some(
+                    self.namespace
+                        .open_version(file_key, later.clone())
+                        .ok()?
+                        .manifest
+                        .lineage
+                        .has_read_from(entry.version),
+                )
+            };
+            if let Some(content) = &entry.content
+                && is_superseded_by(head) != Some(true)
+                && is_superseded_by(previous_head) != Some(false)
+                && self.store.contains(content.root.id)
+            {
+                UndoneSave::from_unconfirmed(file_key, entry, self.environment.runtime.get_wall_time_ns())
+                    .add_to(batch);
+                self.pending_logs.lock().insert(file_key);
+            }
+        }
+    }
+
     pub(super) async fn check_holders_continuously(self: Arc<Self>) {
         let (database, mut backoff) = (&self.environment.database, RETRY_BACKOFF);
-        let mut unchecked_entries = BTreeMap::<ShardId, Vec<(FileKey, Entry)>>::new();
         loop {
             let roster = self.roster.get_roster();
             let epochs = roster.iterate_file_shards().map(|(shard, _)| (shard, roster.epochs.get_newest_id(shard)));
@@ -44,113 +84,79 @@ impl Resaver {
                 self.roster.wait_for_version(roster.version + 1).await;
                 continue;
             }
-            // During the delay, a read or a pin may move on to a version of the new epoch.
-            for &(shard, _) in &shards {
-                self.add_cached_entries(shard, unchecked_entries.entry(shard).or_default()).await;
-            }
             self.environment.sleep(backoff.take_delay()).await;
             for (shard, epoch) in shards {
-                if self.heads.get_history_epoch(shard) == Some(epoch) {
-                    let mut entries = unchecked_entries.remove(&shard).unwrap_or_default();
-                    self.add_cached_entries(shard, &mut entries).await;
-                    match self.check_entries(&entries).await {
-                        failed if failed.is_empty() => {
-                            database.put_value(CHECKED_EPOCHS, shard.0.to_be_bytes(), &epoch)
-                        }
-                        failed => _ = unchecked_entries.insert(shard, failed),
-                    }
+                if self.heads.get_history_epoch(shard) == Some(epoch) && self.check_shard(shard).await {
+                    database.put_value(CHECKED_EPOCHS, shard.0.to_be_bytes(), &epoch);
                 }
             }
         }
     }
 
-    /// Adds the versions of `shard` that this peer can read, and of which it is no holder, to `entries`.
-    async fn add_cached_entries(&self, shard: ShardId, entries: &mut Vec<(FileKey, Entry)>) {
-        let get_root = |entry: &Entry| entry.content.as_ref().map(|content| content.root);
-        let mut page = self.heads.list_shard(shard, None, PAGE_LENGTH);
+    /// Checks the versions of `shard` that this peer can read, and of which it is no holder. Returns whether all are kept.
+    async fn check_shard(&self, shard: ShardId) -> bool {
+        let is_cached = |(file_key, entry): &(FileKey, Entry)| {
+            entry.content.as_ref().is_some_and(|content| {
+                self.store.contains(content.root.id)
+                    && self.block_service.get_reference(*file_key, content.root).is_none()
+            })
+        };
+        let (mut page, mut is_complete) = (self.heads.list_shard(shard, None, PAGE_LENGTH), true);
         while let Some(last_log) = page.last().map(|head| head.log) {
-            entries.extend(page.iter().flat_map(|head| self.list_readable_entries(head)).filter(
-                |(file_key, entry)| {
-                    get_root(entry).is_some_and(|root| {
-                        self.store.contains(root.id) && self.block_service.get_reference(*file_key, root).is_none()
-                    })
-                },
-            ));
+            let entries =
+                Vec::from_iter(page.iter().flat_map(|head| self.list_readable_entries(head)).filter(is_cached));
+            let unconfirmed_entries = self.list_unconfirmed(entries.clone()).await;
+            for item @ (file_key, entry) in &entries {
+                // The history may lack the record of a superseded version whose holders still have it.
+                let head = self.heads.get_head(LogId::File(*file_key));
+                if (head.is_some_and(|head| head.get_version() > entry.version) || unconfirmed_entries.contains(item))
+                    && let Err(error) = self.keep_version(*file_key, entry).await
+                {
+                    tracing::debug!(%file_key, %error, "cannot give the servers the content of a file");
+                    is_complete = false;
+                }
+            }
             self.environment.sleep(PAGE_PAUSE).await;
             page = self.heads.list_shard(shard, Some(last_log), PAGE_LENGTH);
         }
-        let get_key =
-            |(file_key, entry): &(FileKey, Entry)| (*file_key, entry.version, get_root(entry).map(|root| root.id));
-        entries.sort_by_key(get_key);
-        entries.dedup_by_key(|item| get_key(item));
+        is_complete
     }
 
-    /// Makes the drive keep each of `entries`. Returns those for which that has failed.
-    async fn check_entries(&self, entries: &[(FileKey, Entry)]) -> Vec<(FileKey, Entry)> {
-        let mut failed_entries = Vec::new();
-        for page in entries.chunks(PAGE_LENGTH) {
-            let unconfirmed_entries = self.list_unconfirmed(page.to_vec()).await;
-            for item @ (file_key, entry) in page {
-                let head = self.heads.get_head(LogId::File(*file_key));
-                let is_superseded =
-                    head.is_some_and(|head| head.entry.iter().any(|newest| newest.version > entry.version));
-                let is_unconfirmed = unconfirmed_entries.contains(item);
-                let result = async {
-                    if is_superseded || is_unconfirmed {
-                        self.copy_last_readable_version(*file_key, entry).await?;
-                    }
-                    if is_unconfirmed { self.restore_content(*file_key, entry.clone()).await } else { Ok(()) }
-                };
-                if let Err(error) = result.await {
-                    tracing::debug!(%file_key, %error, "cannot give the servers the content of a file");
-                    failed_entries.push(item.clone());
-                }
-            }
-        }
-        failed_entries
-    }
-
-    /// Saves `entry` as a conflict copy if the history lacks its record, and has descendants from before this epoch but
-    /// the content of none. It never replaces them, since another peer may yet return with that content.
-    pub(super) async fn copy_last_readable_version(&self, file_key: FileKey, entry: &Entry) -> DriveResult<()> {
+    /// Makes the drive serve `entry`, or else adds the row that saves it again.
+    async fn keep_version(&self, file_key: FileKey, entry: &Entry) -> DriveResult<()> {
         let Ok(original) = self.open_original(file_key, entry) else { return Ok(()) };
-        let (reference, roster) = (original.version.get_reference(), self.roster.get_roster());
-        let epoch = roster.epochs.get_newest_id(roster.get_directory_shard(file_key.directory));
-        let newest = self.namespace.read_newest_version(file_key, STEP_TIMEOUT).await?;
-        let Some(newest) = newest.filter(|newest| newest.entry.version > entry.version) else { return Ok(()) };
-        let numbers = entry.version..=(newest.entry.version - 1).min(entry.version + MAX_SUCCESSOR_COUNT);
-        let mut versions = self.namespace.read_past_versions(file_key, numbers, STEP_TIMEOUT).await?;
-        versions.push(newest);
-        versions.retain(|version| version.includes(reference) && version.get_etag().get_epoch() != epoch);
-        if versions.is_empty() || versions.iter().any(|version| version.get_etag() == reference.etag) {
+        // The intent of an aborted transaction was never a version.
+        let is_decided =
+            self.heads.get_head(LogId::File(file_key)).is_some_and(|head| head.get_version() >= entry.version);
+        if !self.is_stored(entry).await {
             return Ok(());
+        } else if !is_decided {
+            return self.restore_content(&original.version).await;
         }
-        for version in versions.into_iter().rev() {
-            if self.is_on_servers(file_key, version.entry).await {
-                return Ok(());
-            }
+        if self.restore_version(&original.version).await? == VersionStatus::Undone {
+            let mut batch = WriteBatch::default();
+            UndoneSave::from_unconfirmed(file_key, entry.clone(), self.environment.runtime.get_wall_time_ns())
+                .add_to(&mut batch);
+            self.environment.database.write(batch);
+            self.new_rows.notify_one();
         }
-        self.membership.refresh_undone_changes(STEP_TIMEOUT).await?;
-        self.check_verified(file_key.directory)?;
-        self.check_preconditions(&[])?;
-        if self.is_purged(file_key, entry) || !self.is_stored(entry).await {
-            return Ok(());
-        }
-        self.save_copy(original).await
+        Ok(())
     }
 
-    /// Returns whether `entry` has no content, or its present holders confirm every stripe.
-    async fn is_on_servers(&self, file_key: FileKey, mut entry: Entry) -> bool {
-        let Some(content) = &entry.content else { return true };
-        entry.content = Some(self.block_service.locate_content(file_key, content, STEP_TIMEOUT).await);
-        self.list_unconfirmed(vec![(file_key, entry)]).await.is_empty()
+    /// Uploads the content of `version` if the drive's records include it, and then returns its status.
+    pub(super) async fn restore_version(&self, version: &FileVersion) -> DriveResult<VersionStatus> {
+        let status = self.namespace.read_status(version.get_reference(), STEP_TIMEOUT).await?;
+        if status == VersionStatus::Saved {
+            self.restore_content(version).await?;
+        }
+        self.verify_status(version.get_reference(), status, STEP_TIMEOUT).await
     }
 
     /// Returns the versions of the log of `head` that reads on this peer may get, now or once its intent is settled.
     fn list_readable_entries(&self, head: &Record) -> Vec<(FileKey, Entry)> {
         let Some(file_key) = head.get_file_key() else { return Vec::new() };
         let mut entries = self.metadata_reader.list_held_entries(file_key);
-        entries.extend(head.entry.iter().chain(head.get_intent().map(|intent| &intent.entry)).cloned());
+        entries.extend(iterate_entries(head).cloned());
         entries.sort_by_key(|entry| entry.version);
         entries.dedup_by_key(|entry| entry.version);
         entries.retain(|entry| entry.version > head.get_expired_version());
@@ -194,15 +200,12 @@ impl Resaver {
             .collect()
     }
 
-    /// Has servers store the tree of `entry`, unless repair has moved it to others or this peer lacks a part.
-    async fn restore_content(&self, file_key: FileKey, mut entry: Entry) -> DriveResult<()> {
-        let Some(content) = entry.content.as_ref().filter(|_| !self.is_purged(file_key, &entry)) else { return Ok(()) };
-        if !self.is_stored(&entry).await {
-            return Ok(());
-        }
-        entry.content = Some(self.block_service.locate_content(file_key, content, STEP_TIMEOUT).await);
-        for (file_key, entry) in self.list_unconfirmed(vec![(file_key, entry)]).await {
-            self.namespace.replicate_version(&self.namespace.open_version(file_key, entry)?, STEP_TIMEOUT).await?;
+    /// Has servers store the tree of `version`, unless they have it, it may be collected, or this peer lacks a part.
+    async fn restore_content(&self, version: &FileVersion) -> DriveResult<()> {
+        let FileVersion { file_key, entry, .. } = version;
+        let Some(content) = entry.content.as_ref().filter(|_| !self.is_collectable(version)) else { return Ok(()) };
+        if self.is_stored(entry).await && !self.block_service.is_served(*file_key, content, STEP_TIMEOUT).await {
+            self.namespace.replicate_version(version, STEP_TIMEOUT).await?;
         }
         Ok(())
     }

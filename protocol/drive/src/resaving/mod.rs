@@ -8,8 +8,9 @@ mod originals;
 mod reports;
 mod save;
 mod undone_saves;
+mod version_status;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -21,7 +22,7 @@ use meshdrive_consensus::membership::Membership;
 use meshdrive_core::certificate::CertifiedRecord;
 use meshdrive_core::entry::{Entry, EntryKind};
 use meshdrive_core::environment::{Environment, MonotonicTime};
-use meshdrive_core::ids::DirectoryId;
+use meshdrive_core::ids::{DirectoryId, FileKey};
 use meshdrive_core::interface::{DriveError, DriveResult};
 use meshdrive_core::liveness::Liveness;
 use meshdrive_core::record::{LogId, RecordKind};
@@ -82,6 +83,8 @@ pub struct Resaver {
     marker_time: Mutex<MonotonicTime>,
     /// Held while a row is rewritten or deleted.
     row_lock: Mutex<()>,
+    /// The logs whose next head is written together with a row.
+    pending_logs: Mutex<BTreeSet<FileKey>>,
     new_rows: Notify,
     retained_rows: Notify,
     /// Signals that rows are retained or deleted.
@@ -107,7 +110,7 @@ pub(crate) struct ResaverServices<'a> {
 impl Resaver {
     pub(crate) fn start(services: ResaverServices) -> Arc<Self> {
         let (environment, heads) = (services.environment, services.heads);
-        let (discarded_branches, row_states, marker_time, row_lock, new_rows, retained_rows, progress) =
+        let (discarded_branches, row_states, marker_time, row_lock, pending_logs, new_rows, retained_rows, progress) =
             Default::default();
         let resaver = Arc::new(Self {
             environment: environment.clone(),
@@ -125,6 +128,7 @@ impl Resaver {
             row_states,
             marker_time,
             row_lock,
+            pending_logs,
             new_rows,
             retained_rows,
             progress,
@@ -135,6 +139,12 @@ impl Resaver {
             let entries = reader.list_held_entries(head.file_key);
             let save = UndoneSave::new(head.file_key, head.record, entries, runtime.get_wall_time_ns());
             save.filter(|save| !save.file_key.is_internal()).inspect(|save| save.add_to(batch));
+        }));
+        let hook = Arc::downgrade(&resaver);
+        heads.add_write_hook(Box::new(move |previous_head, head, batch| {
+            if let Some((this, previous_head)) = hook.upgrade().zip(previous_head) {
+                this.keep_held_versions(previous_head, head, batch);
+            }
         }));
         let observer = Arc::downgrade(&resaver);
         heads.add_undo_observer(Box::new(move |_| _ = observer.upgrade().inspect(|this| this.new_rows.notify_one())));
@@ -154,6 +164,9 @@ impl Resaver {
 
     /// Checks the rows of the log of `head` again if that may be the marker of another peer.
     fn observe_head(&self, head: &CertifiedRecord) {
+        if head.get_file_key().is_some_and(|file_key| self.pending_logs.lock().remove(&file_key)) {
+            self.new_rows.notify_one();
+        }
         let is_marker = head.kind == RecordKind::Noop && head.writer != self.environment.peer_id;
         let Some(prefix) = head.get_file_key().filter(|_| is_marker).map(|key| key.to_bytes().to_vec()) else { return };
         let mut states = self.row_states.lock();
@@ -185,7 +198,9 @@ impl Resaver {
                     is_local.get_or_insert(is_complete && result.ok().is_none_or(|(_, missing)| missing.is_empty()));
                 }
                 let versions = Vec::from_iter(save.iterate_entries().map(|entry| (entry.version, entry.kind)));
-                tracing::info!(file_key = ?save.file_key, ?versions, ?is_local, "a restore has undone these versions");
+                if !save.is_unconfirmed {
+                    tracing::info!(file_key = ?save.file_key, ?versions, ?is_local, "a restore has undone these versions");
+                }
                 let state = RowState { is_local: is_local == Some(true), ..RowState::default() };
                 self.row_states.lock().insert(save.key, state);
                 self.retained_rows.notify_one();
@@ -292,10 +307,14 @@ impl Resaver {
         }
     }
 
-    /// Returns whether this peer's head descends from the newest version of `save`.
+    /// Returns whether this peer's head shows that the newest version of `save` is saved again.
     fn is_in_local_head(&self, save: &UndoneSave) -> bool {
-        let original = self.open_original(save.file_key, &save.entries[0]);
-        original.is_ok_and(|original| self.namespace.find_local_status(original.version.get_reference()).is_some())
+        let head = self.heads.get_head(LogId::File(save.file_key));
+        let newest = head.and_then(|head| self.namespace.open_version(save.file_key, head.entry.clone()?).ok());
+        let original = self.open_original(save.file_key, &save.entries[0]).ok();
+        newest
+            .zip(original)
+            .is_some_and(|(newest, original)| newest.get_original() == Some(original.version.get_reference()))
     }
 
     /// A save waits until this peer knows all that is undone of its directory, and the revocations are repeated.

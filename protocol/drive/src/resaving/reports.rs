@@ -22,7 +22,7 @@ impl Resaver {
     /// Returns whether the drive has `version`. If this peer is about to save it again, it waits for that while any undone
     /// save succeeds within `timeout`.
     pub async fn get_version_status(&self, version: VersionRef, timeout: Duration) -> DriveResult<VersionStatus> {
-        if let Some(status) = self.namespace.find_local_status(version) {
+        if let Some(status) = self.find_local_status(version).await {
             return Ok(status);
         }
         if !self.roster.get_roster().iterate_servers().any(|server| self.liveness.is_live(server.id)) {
@@ -30,7 +30,7 @@ impl Resaver {
                 "this peer reaches no server that could confirm the version".to_owned(),
             ));
         }
-        let status = self.namespace.read_status(version, timeout).await?;
+        let status = self.read_status(version, timeout).await?;
         let is_pending = || {
             self.iterate_rows(&version.file_id.0.to_bytes()).filter(UndoneSave::is_file).any(|save| {
                 let is_possible = |state: &RowState| !matches!(state.error, Some(DriveError::Forbidden(_)));
@@ -48,15 +48,21 @@ impl Resaver {
             let progress = self.progress.notified();
             if !is_pending() || self.environment.run_with_timeout(timeout, progress).await.is_err() {
                 // The save may also have ended during the first read.
-                return self.namespace.read_status(version, timeout).await;
+                return self.read_status(version, timeout).await;
             }
         }
     }
 
+    /// Omits the rows whose versions the drive probably still has, until an attempt has failed.
+    fn iterate_reported_rows(&self) -> impl Iterator<Item = UndoneSave> {
+        let has_failed =
+            |save: &UndoneSave| self.row_states.lock().get(&save.key).is_some_and(|state| state.error.is_some());
+        self.iterate_rows(&[]).filter(move |save| save.is_file() && (!save.is_unconfirmed || has_failed(save)))
+    }
+
     /// Describes the first `limit` undone saves that are not saved again yet.
     async fn describe_saves(&self, limit: usize) -> Vec<UndoneSaveInfo> {
-        let (saves, mut infos) =
-            (Vec::from_iter(self.iterate_rows(&[]).filter(UndoneSave::is_file).take(limit)), Vec::new());
+        let (saves, mut infos) = (Vec::from_iter(self.iterate_reported_rows().take(limit)), Vec::new());
         let (directories, mut parents) = (self.list_undone_directories(), BTreeMap::new());
         for save in saves {
             let (entry, directory) = (&save.entries[0], save.file_key.directory);
@@ -91,7 +97,7 @@ impl Resaver {
 
     /// Reports the undone saves that are not saved again yet.
     pub async fn describe_problem(&self) -> Option<Problem> {
-        let count = Some(self.iterate_rows(&[]).filter(UndoneSave::is_file).count()).filter(|&count| count > 0)?;
+        let count = Some(self.iterate_reported_rows().count()).filter(|&count| count > 0)?;
         let describe =
             |save: UndoneSaveInfo| format!("{} ({})", save.path, save.cause.as_deref().unwrap_or("in progress"));
         let examples = format_list(self.describe_saves(5).await.into_iter().map(describe).collect());

@@ -30,6 +30,7 @@ struct Part {
     original: Original,
     /// All of it is on this peer. An empty file has none.
     content: Option<OpenContent>,
+    /// Whether the drive serves neither it nor a version that supersedes it.
     is_undone: bool,
 }
 
@@ -87,13 +88,6 @@ impl Resaver {
         saves.iter().all(|save| !save.is_file()).then_some(()).ok_or_else(build_missing_content_error)
     }
 
-    /// Saves `original`, which is not undone and all of which this peer has, as a conflict copy.
-    pub(super) async fn save_copy(&self, original: Original) -> DriveResult<()> {
-        let content = OpenContent::open(&self.block_service, &original.version, Priority::Bulk, STEP_TIMEOUT);
-        let parts = [Part { original, content, is_undone: false }];
-        self.save_in_directories(&parts, &self.list_undone_directories(), false).await
-    }
-
     async fn save_in_directories(
         &self,
         parts: &[Part],
@@ -120,11 +114,11 @@ impl Resaver {
                 break;
             }
             let original = self.open_original(save.file_key, entry)?;
-            let status = self.namespace.read_status(original.version.get_reference(), STEP_TIMEOUT).await?;
-            if status == VersionStatus::Saved {
-                // A server may have handed back a descendant since this version was found to be undone.
-                self.copy_last_readable_version(save.file_key, entry).await?;
+            if save.is_unconfirmed && !self.is_stored(entry).await {
+                save.entries.truncate(index);
+                break;
             }
+            let status = self.restore_version(&original.version).await?;
             let is_undone = status == VersionStatus::Undone && !self.is_moved_file(entry).await?;
             if !is_undone && entry.transaction.is_none() {
                 save.entries.truncate(index);
@@ -215,11 +209,18 @@ impl Resaver {
             }))
         };
         let files = read_targets(&str::to_owned).await?;
-        let is_done = |Target { part: Part { original: Original { version, .. }, .. }, base, .. }: &Target| {
-            base.as_ref().is_some_and(|base| {
-                base.includes(version.get_reference()) || base.get_original() == Some(version.get_reference())
-            })
-        };
+        let is_done =
+            |Target { part: Part { original: Original { version, .. }, is_undone, .. }, base, .. }: &Target| {
+                base.as_ref().is_some_and(|base| {
+                    // The descendants of an undone part have no content, unless another peer has just saved one again.
+                    let (roster, epoch) = (self.roster.get_roster(), base.get_etag().get_epoch());
+                    let is_new = epoch != version.get_etag().get_epoch()
+                        && epoch == roster.epochs.get_newest_id(roster.get_directory_shard(base.file_key.directory));
+                    let is_served = !is_undone || is_new && base.supersedes(version.get_reference());
+                    is_served && base.includes(version.get_reference())
+                        || base.get_original() == Some(version.get_reference())
+                })
+            };
         let is_replaceable = |target: &Target| {
             let Part { original, is_undone, .. } = target.part;
             is_done(target)
@@ -228,9 +229,7 @@ impl Resaver {
         if !files.iter().all(is_replaceable) && self.have_same_bytes(&files).await {
             return Ok(());
         }
-        // `save_copy` has no undone part, and the descendant in its place has no content.
-        let has_undone_part = parts.iter().any(|part| part.is_undone);
-        if has_undone_part && files.iter().all(is_done) || is_whole && files.iter().all(is_replaceable) {
+        if files.iter().all(is_done) || is_whole && files.iter().all(is_replaceable) {
             return self.write_targets(files.into_iter().filter(|target| !is_done(target)).collect()).await;
         }
         // All copies get one label, so that they remain a unit.

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 /// Maps a [`RowKey`] to an [`UndoneSave`].
 pub const UNDONE_SAVES: Table = Table(120);
 
-/// A file key and the hash of the undone head. One log may be undone several times.
+/// A file key, and the hash of the undone head or the identity of one version. One log may be undone several times.
 pub(super) type RowKey = Vec<u8>;
 
 /// What this peer held of one undone log.
@@ -28,6 +28,8 @@ pub(super) struct UndoneSave {
     pub intended_entry: Option<Entry>,
     /// This peer's wall clock when it stored the row.
     pub stored_ns: i64,
+    /// Whether the head was kept, and only the content of `entries` may be lost.
+    pub is_unconfirmed: bool,
 }
 
 impl UndoneSave {
@@ -46,7 +48,14 @@ impl UndoneSave {
             entries,
             intended_entry,
             stored_ns,
+            is_unconfirmed: false,
         })
+    }
+
+    /// Returns the row of a version that the drive may no longer serve.
+    pub fn from_unconfirmed(file_key: FileKey, entry: Entry, stored_ns: i64) -> Self {
+        let key = [&file_key.to_bytes()[..], &entry.version.to_be_bytes(), &entry.manifest.salt].concat();
+        Self { key, file_key, entries: vec![entry], intended_entry: None, stored_ns, is_unconfirmed: true }
     }
 
     pub fn add_to(&self, batch: &mut WriteBatch) {

@@ -210,6 +210,10 @@ impl ContentCopier for Uploader {
         self.block_service.verify_receipts(file_key, content).await
     }
 
+    async fn is_readable(&self, file_key: FileKey, content: &Content) -> bool {
+        self.block_service.is_readable(file_key, content).await
+    }
+
     async fn confirm_absence(&self, file_key: FileKey, content: &Content) -> Option<Vec<PeerId>> {
         self.block_service.confirm_absence(file_key, content.root).await
     }

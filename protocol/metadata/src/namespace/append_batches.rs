@@ -155,6 +155,8 @@ impl BatchBuilder<'_> {
 
     async fn build_draft(&mut self, context: &BuildContext) -> DriveResult<Draft> {
         let mut state = self.namespace.open_log_state(self.file_key, "", context)?;
+        // An append includes the content of its base.
+        state.is_readable = true;
         let is_batchable = |&index: &usize| {
             let AppendOrigin { author, request_id, delegation, .. } = self.origins[index];
             let (roster, verifier) = (&context.roster, &self.namespace.environment.signer);

@@ -56,7 +56,7 @@ impl WriteCommit<'_> {
             match namespace.open_log_state(location.file_key, &location.name, &context) {
                 Ok(state) => {
                     self.head_slot = state.head_slot;
-                    return Ok(WriteStep::Build(Box::new(state)));
+                    return Ok(WriteStep::Build(Box::new(namespace.check_content(state).await)));
                 }
                 Err(error) => self.propose(Err(error)).await?,
             }

@@ -70,6 +70,11 @@ pub trait ContentCopier: Send + Sync {
         true
     }
 
+    /// Returns whether this peer has `content` of `file_key`, or knows live holders. It sends no message.
+    async fn is_readable(&self, _file_key: FileKey, _content: &Content) -> bool {
+        true
+    }
+
     /// Asks all servers for `content` of `file_key`. Unless they retain all of it, it returns those that did not answer.
     async fn confirm_absence(&self, _file_key: FileKey, _content: &Content) -> Option<Vec<PeerId>> {
         None

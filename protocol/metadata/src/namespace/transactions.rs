@@ -323,7 +323,10 @@ impl Part<'_> {
                     Step::Build(context) => context,
                     Step::Committed(committed) => return Ok(committed),
                 };
-                let state = namespace.open_log_state(location.file_key, &location.name, &context);
+                let mut state = namespace.open_log_state(location.file_key, &location.name, &context);
+                if let Ok(unchecked) = state {
+                    state = Ok(namespace.check_content(unchecked).await);
+                }
                 let entry = state.map_err(AttemptError::from).and_then(|state| self.seal_entry(&state, request_id));
                 let draft = entry.map(|entry| build_draft(entry, self.new_version.content.receipts.clone()));
                 commit.propose_during(draft, self.receipts.clone().map(|content| content.is_some())).await?;

@@ -25,13 +25,20 @@ impl FileVersion {
         other.file_id.0 == self.file_key && self.manifest.lineage.includes(self.get_etag(), other.etag)
     }
 
+    /// Returns whether this version is `other`, or descends from it through versions that were all readable when they were
+    /// replaced. Only such a version makes a local copy of `other` dispensable.
+    pub fn supersedes(&self, other: VersionRef) -> bool {
+        let is_direct = self.get_reference() == other || self.get_original() == Some(other);
+        self.includes(other) && (is_direct || self.manifest.lineage.has_read_from(other.etag.get_version()))
+    }
+
     /// Returns the undone version that this one saves again.
     pub fn get_original(&self) -> Option<VersionRef> {
         self.manifest.lineage.get_original().map(|(file_key, etag)| VersionRef { file_id: FileId(file_key), etag })
     }
 
     /// Returns the status of `version` if this version, the newest of its log, proves one.
-    fn find_status(&self, version: VersionRef) -> Option<VersionStatus> {
+    pub fn find_status(&self, version: VersionRef) -> Option<VersionStatus> {
         let is_renumbered = self.entry.version <= version.etag.get_version() && self.get_etag() != version.etag;
         self.includes(version).then_some(if is_renumbered { VersionStatus::SavedAgain } else { VersionStatus::Saved })
     }
@@ -44,23 +51,14 @@ fn build_marker_request(VersionRef { file_id, etag }: VersionRef, timeout: Durat
 }
 
 impl Namespace {
-    /// Returns the status of `version` if this peer's own head proves one. It sends no message.
-    pub fn find_local_status(&self, version: VersionRef) -> Option<VersionStatus> {
-        let (file_key, log) = (version.file_id.0, LogId::File(version.file_id.0));
-        let is_verified = || self.heads.is_verified(self.roster.get_roster().get_log_shard(log));
-        let entry = self.heads.get_head(log).filter(|_| is_verified())?.entry.clone()?;
-        self.open_any_version(file_key, entry, "").ok()?.find_status(version)
-    }
-
-    /// Asks a quorum whether the drive has `version`.
+    /// Asks a quorum whether the drive's records include `version`, whatever has become of their content.
     pub async fn read_status(&self, version: VersionRef, timeout: Duration) -> DriveResult<VersionStatus> {
         let (file_key, number) = (version.file_id.0, version.etag.get_version());
         let newest = self.read_newest_version(file_key, timeout).await?;
         if let Some(status) = newest.as_ref().and_then(|newest| newest.find_status(version)) {
             return Ok(status);
         }
-        let markers = self.consensus.proposer.find_requests(&build_marker_request(version, timeout)).await;
-        if !markers.map_err(|error| self.convert_consensus_error(error))?.is_empty() {
+        if self.has_marker(version, timeout).await? {
             return Ok(VersionStatus::SavedAgain);
         }
         // A lineage names only the most recent epochs, and a damaged manifest has none.
@@ -69,6 +67,12 @@ impl Namespace {
             if is_older { self.read_past_versions(file_key, number..=number, timeout).await? } else { Vec::new() };
         let is_saved = past.iter().any(|past| past.get_etag() == version.etag);
         Ok(if is_saved { VersionStatus::Saved } else { VersionStatus::Undone })
+    }
+
+    /// Asks a quorum whether [`Self::commit_marker`] has succeeded for `version`.
+    pub async fn has_marker(&self, version: VersionRef, timeout: Duration) -> DriveResult<bool> {
+        let markers = self.consensus.proposer.find_requests(&build_marker_request(version, timeout)).await;
+        Ok(!markers.map_err(|error| self.convert_consensus_error(error))?.is_empty())
     }
 
     /// Records that the undone `version` has been saved again.

@@ -88,6 +88,8 @@ pub struct LogState {
     pub head_slot: u64,
     /// The newest version, which may be a tombstone.
     pub current: Option<FileVersion>,
+    /// Whether this peer knows that the content of `current` can be read. See [`Namespace::check_content`].
+    pub is_readable: bool,
     /// The key version of the next entry.
     pub key_version: KeyVersion,
     /// The history epoch of the next entry.
@@ -211,6 +213,14 @@ impl Namespace {
         Ok(NewVersion { content, ..NewVersion::from_source(source, state, name) })
     }
 
+    /// Sets [`LogState::is_readable`], without a message. Otherwise the next version replaces no local copy by itself.
+    pub(crate) async fn check_content(&self, mut state: LogState) -> LogState {
+        if let Some(content) = state.current.as_ref().and_then(|current| current.entry.content.as_ref()) {
+            state.is_readable = self.copier.is_readable(state.file_key, content).await;
+        }
+        state
+    }
+
     /// Seals `new_version` as the successor of `state`.
     pub(crate) fn seal_version(
         &self,
@@ -222,8 +232,10 @@ impl Namespace {
         let version = state.get_version() + 1;
         let base = state.current.as_ref().filter(|base| !base.is_damaged);
         let base = base.map(|base| (base.get_etag(), &base.manifest.lineage));
+        let lineage = new_version.manifest.lineage.follow(state.file_key, state.history_epoch, base);
+        let unread_base = state.current.as_ref().filter(|base| base.entry.content.is_some() && !state.is_readable);
         let mut manifest = Manifest {
-            lineage: new_version.manifest.lineage.follow(state.file_key, state.history_epoch, base),
+            lineage: lineage.with_unread_version(unread_base.map_or(0, |base| base.entry.version)),
             replaced_author: state.get_content_author().filter(|_| new_version.shows_replaced_author(state)),
             size: new_version.content.size,
             content_key: new_version.content.content_key.clone(),
@@ -272,6 +284,7 @@ impl Namespace {
     ) -> DriveResult<LogState> {
         let current = context.entry.clone().map(|entry| self.open_any_version(file_key, entry, name)).transpose()?;
         Ok(LogState {
+            is_readable: false,
             file_key,
             head_slot: context.head.as_ref().map_or(0, |head| head.slot),
             current: current.map(|version| self.resolve_holders(version)),

@@ -17,6 +17,8 @@ use meshdrive_core::path::DrivePath;
 use meshdrive_simenv::World;
 use parking_lot::Mutex;
 
+#[cfg(test)]
+pub use self::clients::read_file;
 use crate::checker::CheckResult;
 use crate::cluster::{Backup, Cluster};
 use crate::plan::{ADMIN_PEER, CHUNK_SIZE, Plan, Topology, get_peer_name};

@@ -185,7 +185,7 @@ impl Acceptor {
     /// Heads arrive through commits, gossip and reconciliation alike, so the acceptor follows the head store.
     fn observe_heads(self: &Arc<Self>) {
         let acceptor = Arc::downgrade(self);
-        self.logs.heads.set_write_hook(Box::new(move |previous, head, batch| {
+        self.logs.heads.add_write_hook(Box::new(move |previous, head, batch| {
             if let Some(acceptor) = acceptor.upgrade() {
                 acceptor.extend_head_write(previous, head, batch);
             }
