@@ -22,7 +22,7 @@ const STATUS_POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// A peer that has just started needs a moment to reach its servers.
 const MIN_OFFLINE_DURATION: Duration = Duration::from_secs(1);
 /// The codes of the problems that a peer reports while it reaches too few servers to save.
-const OFFLINE_PROBLEM_CODES: [&str; 2] = ["too_few_servers", "removed"];
+const OFFLINE_PROBLEM_CODES: [&str; 3] = ["too_few_servers", "removed", "enrolment_undone"];
 /// An entry takes about 250 bytes.
 const MAX_MIN_VERSION_COUNT: usize = 262_144;
 

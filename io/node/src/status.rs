@@ -100,6 +100,9 @@ impl Node {
         if self.membership.is_removed() {
             // Every other problem is a consequence of the removal.
             problems = self.membership.list_problems();
+        } else if let Some(problem) = self.check_enrolment(&roster) {
+            // The other problems would call running servers unreachable, and advise their removal.
+            (ready, problems) = (false, vec![problem]);
         }
         let usage = self.store.get_usage();
         Status {
@@ -162,6 +165,21 @@ impl Node {
         let remedy = "Start all servers. If this lasts, choose one history: stop each peer that has the other, move its \
                       state/ away, replace its `roster` with that of a server with the chosen one, and start it.";
         Some(create_problem("roster_conflict", detail, remedy))
+    }
+
+    /// Reports servers that have continued without this peer, unless a quorum of its roster's acceptors still admits it.
+    fn check_enrolment(&self, roster: &Roster) -> Option<Problem> {
+        let is_live = |server| self.liveness.is_live(server);
+        let mut servers = self.roster.list_excluding_servers();
+        servers.retain(|&server| !is_live(server));
+        let detail = format!(
+            "these servers run, but were restored from a backup that was made before this peer joined: {}",
+            format_peer_names(roster, servers.iter().copied())
+        );
+        let remedy = "Start all servers. If this lasts, join again with a new ticket and a new data directory. Keep this \
+                      one until the drive has all files that were saved since the backup.";
+        let is_admitted = servers.is_empty() || roster.roster_shard.get_acceptor_set().has_quorum(is_live);
+        (!is_admitted).then(|| create_problem("enrolment_undone", detail, remedy))
     }
 
     fn check_overload(&self) -> Option<Problem> {

@@ -6,7 +6,7 @@
 mod branches;
 mod guests;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -48,6 +48,8 @@ pub(super) struct Exchange {
     /// Allows one fetch at a time from each source.
     source_locks: Mutex<BTreeMap<PeerId, Arc<AsyncMutex<()>>>>,
     branches: Branches,
+    /// See [`RosterStore::list_excluding_servers`].
+    excluding_servers: Mutex<BTreeSet<PeerId>>,
 }
 
 /// Asks for what the sender lacks.
@@ -155,10 +157,8 @@ impl RosterStore {
         let request = self.create_pull_request();
         let reply = self.environment.call(source, &request, timeout).await;
         let reply = reply.map_err(|error| RosterError::Unavailable(format!("cannot fetch the roster: {error}")))?;
-        let reply = reply.map_err(|UnknownSender { version }| {
-            self.offer_records(source, version);
-            RosterError::Unavailable(format!("roster version {version} of peer {source} does not list this peer"))
-        })?;
+        self.exchange.excluding_servers.lock().remove(&source);
+        let reply = reply.map_err(|refusal| self.handle_refusal(source, refusal))?;
         self.apply_reply(&reply)?;
         self.add_lost_statements(reply.lost_statements);
         if reply.is_forked {
@@ -239,11 +239,14 @@ impl RosterStore {
         let mut preferred_site = laptop_site;
         loop {
             let partner = select_partner(&self.get_topology(), preferred_site, environment.generate_u64());
-            if let Some(partner) = partner {
-                let is_current = self.pull_all_records(partner).await.is_ok();
-                preferred_site = laptop_site.filter(|_| is_current);
-            }
-            let interval = if preferred_site.is_some() { LONG_CHECK_INTERVAL } else { SHORT_CHECK_INTERVAL };
+            let has_failed = match partner {
+                Some(partner) => self.pull_all_records(partner).await.is_err(),
+                None => false,
+            };
+            // Failed checks alternate between the sites, because no gateway relays for a laptop that it does not know.
+            preferred_site = laptop_site.filter(|_| !has_failed || preferred_site.is_none());
+            let interval =
+                if laptop_site.is_some() && !has_failed { LONG_CHECK_INTERVAL } else { SHORT_CHECK_INTERVAL };
             environment.sleep(environment.generate_jitter(interval)).await;
         }
     }

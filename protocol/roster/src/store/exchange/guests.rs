@@ -1,7 +1,7 @@
 //! Exchanges records with senders that the local roster does not list.
 //!
-//! Either this peer is behind and the sender enrolled since, or the sender was removed and does not know it yet.
-//! Records carry their own proof, so they are accepted from any key.
+//! This peer is behind and the sender enrolled since, or the sender was removed and does not know it yet, or it enrolled on
+//! another branch. Records carry their own proof, so they are accepted from any key.
 
 use std::sync::Arc;
 
@@ -10,6 +10,7 @@ use meshdrive_core::certificate::CertifiedRecord;
 use meshdrive_core::codec::{decode_reply, decode_request, encode};
 use meshdrive_core::environment::{Method, Request};
 use meshdrive_core::ids::{PeerId, PublicKey, RosterVersion};
+use meshdrive_core::roster::RosterPosition;
 use serde::{Deserialize, Serialize};
 
 use super::{PullReply, PullRequest};
@@ -19,7 +20,9 @@ use crate::store::RosterStore;
 /// The reply of a peer whose roster has never listed the sender. It asks for the records after `version`.
 #[derive(Serialize, Deserialize)]
 pub struct UnknownSender {
-    pub version: RosterVersion,
+    version: RosterVersion,
+    /// The replying peer's position, which shows the sender whether those records can fit.
+    position: RosterPosition,
 }
 
 /// Records for a peer that cannot pull them because it does not know the sender.
@@ -56,7 +59,10 @@ impl RosterStore {
     fn handle_guest_pull(&self, sender: PublicKey, request: PullRequest) -> Result<PullReply, UnknownSender> {
         let roster = self.get_roster();
         let removed_at = roster.peers.iter().find(|peer| peer.public_key == sender).and_then(|peer| peer.removed_at);
-        let version = removed_at.ok_or_else(|| UnknownSender { version: self.get_offer_version(&roster) })?;
+        let version = removed_at.ok_or_else(|| UnknownSender {
+            version: self.get_offer_version(&roster),
+            position: roster.get_position(),
+        })?;
         let known_version = request.position.version;
         let mut records = if known_version < version { self.list_records_after(known_version) } else { Vec::new() };
         records.retain(|record| record.slot <= version);
@@ -81,7 +87,25 @@ impl RosterStore {
         reply.map_or(Ok(()), |reply| self.apply_reply(&reply))
     }
 
-    pub(super) fn offer_records(&self, peer: PeerId, peer_version: RosterVersion) {
-        self.environment.notify([peer], &Offer(self.list_records_after(peer_version)));
+    /// Offers `source` the records that it lacks, and notes whether its log is no prefix of this peer's.
+    pub(super) fn handle_refusal(
+        &self,
+        source: PeerId,
+        UnknownSender { version, position }: UnknownSender,
+    ) -> RosterError {
+        self.environment.notify([source], &Offer(self.list_records_after(version)));
+        // This peer's log enrols it, so a longer log that does not is on another branch.
+        if self.get_roster().get_record_id(position.version) != Some(position.record_id) {
+            self.exchange.excluding_servers.lock().insert(source);
+        }
+        RosterError::Unavailable(format!(
+            "roster version {} of peer {source} does not list this peer",
+            position.version
+        ))
+    }
+
+    /// Returns the servers whose last reply came from a branch on which this peer has never enrolled.
+    pub fn list_excluding_servers(&self) -> Vec<PeerId> {
+        self.exchange.excluding_servers.lock().iter().copied().collect()
     }
 }

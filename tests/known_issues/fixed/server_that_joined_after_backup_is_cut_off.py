@@ -1,8 +1,8 @@
 """A server that joined after the backup reports only unreachable servers, once the restored ones have gone on without it.
 
-Trigger: 5 servers are restored with their `roster` files, and the sixth starts after them.
-With --control, its `roster` is first copied into the restored directories.
-Expected: it becomes ready, or its status says that it must join again.
+Trigger: 5 servers are restored with their `roster` files, and the sixth and a new laptop start after them.
+With --control, the sixth's `roster` is first copied into the restored directories.
+Expected: each becomes ready, or its status says that it must join again and nothing else.
 """
 
 import shutil
@@ -20,9 +20,10 @@ def check_case(drive):
         shutil.copytree(server.directory, drive.root / server.name, ignore=shutil.ignore_patterns("api.sock"))
     drive.start_peers(servers)
     new_server = drive.join_peer(drive.create_ticket(servers[0], "server", 1), "new-server", SITES[2], "server")
-    drive.start_peers([new_server])
+    new_peers = [new_server, drive.join_peer(drive.create_ticket(servers[0], "laptop", 1), "new-laptop", SITES[0], "laptop")]
+    drive.start_peers(new_peers)
 
-    for server in [new_server, *servers]:
+    for server in [*new_peers, *servers]:
         server.stop_process()
     for server in servers:
         shutil.rmtree(server.directory)
@@ -30,16 +31,18 @@ def check_case(drive):
         if IS_CONTROL:
             shutil.copy(new_server.directory / "roster", server.directory / "roster")
     if IS_CONTROL:
-        drive.start_peers([new_server, *servers])
+        drive.start_peers([*new_peers, *servers])
     else:
         drive.start_peers(servers)
-        new_server.start_process()
+        for peer in new_peers:
+            peer.start_process()
 
-    def is_ready_or_informed():
-        status = new_server.get_status()
-        return status["ready"] or any("join again" in problem.get("remedy", "") for problem in status["problems"])
+    def is_ready_or_informed(peer):
+        status = peer.get_status()
+        return status["ready"] or ["join again" in problem.get("remedy", "") for problem in status["problems"]] == [True]
 
-    return wait_until(is_ready_or_informed, 30), f"its problems: {new_server.list_problem_codes()}"
+    is_correct = all(wait_until(lambda: is_ready_or_informed(peer), 30) for peer in new_peers)
+    return is_correct, f"their problems: {[peer.list_problem_codes() for peer in new_peers]}"
 
 
 run_case(check_case)
