@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use meshdrive_testbed::{Consistency, Fleet, Peer, retry_until_ok};
 
-use crate::support::{BINARY, TIMEOUT, create_spec, run_meshdrive, wait_for_problem};
+use crate::support::{BINARY, TIMEOUT, assert_error_contains, create_spec, run_meshdrive, wait_for_problem};
 
 const SERVER_COUNT: usize = 5;
 
@@ -107,5 +107,51 @@ async fn removal_that_a_restore_has_undone_can_be_repeated() -> Result<()> {
     assert_eq!(servers[0].client.get_status().await?.key_version, 1);
     run_meshdrive(&servers[0].data_directory, "peer remove laptop-0").await?;
     assert!(!run_meshdrive(&servers[0].data_directory, "peer list").await?.contains("laptop-0"));
+    Ok(())
+}
+
+/// Waits until `meshdrive undone` on `peer` prints `expected`.
+async fn wait_for_undone_list(peer: &Peer, expected: &str) -> Result<()> {
+    retry_until_ok(TIMEOUT, || async {
+        let output = run_meshdrive(&peer.data_directory, "undone").await?;
+        ensure!(output.contains(expected), "`undone` prints {output:?}");
+        Ok(())
+    })
+    .await
+}
+
+#[tokio::test]
+async fn undone_save_and_undone_removal_can_be_dismissed() -> Result<()> {
+    const EMPTY_LIST: &str = "nothing that is still undone";
+    let fleet = Fleet::launch(BINARY, create_spec(SERVER_COUNT, 1)).await?;
+    let (servers, laptop) = (&fleet.peers[..SERVER_COUNT], &fleet.peers[SERVER_COUNT]);
+    let base = laptop.client.create("plan", "before the backup").with_timeout(TIMEOUT).await?;
+    restart_servers(servers, Peer::snapshot_disk).await?;
+    let get_roster_path = |server: &Peer| server.data_directory.join("roster");
+    let roster = fs::read(get_roster_path(&servers[0]))?;
+    run_meshdrive(&servers[0].data_directory, "peer remove server-4").await?;
+    laptop.client.overwrite("plan", &base.etag, "undone").with_timeout(TIMEOUT).await?;
+    laptop.terminate()?;
+    restart_servers(servers, |server| {
+        fs::remove_file(get_roster_path(server))?;
+        fs::write(get_roster_path(server), &roster)?;
+        server.restore_disk()
+    })
+    .await?;
+    // The lease keeps the laptop from saving the file again.
+    servers[0].client.acquire_lease("plan", TIMEOUT).with_timeout(TIMEOUT).await?;
+    laptop.start()?;
+
+    wait_for_undone_list(&servers[0], "only by an admin's command").await?;
+    wait_for_undone_list(laptop, "plan").await?;
+    assert_error_contains(run_meshdrive(&laptop.data_directory, "undone --dismiss-changes").await, "admin");
+    assert!(run_meshdrive(&servers[0].data_directory, "undone --dismiss-changes").await?.contains(EMPTY_LIST));
+    assert!(run_meshdrive(&servers[0].data_directory, "peer list").await?.contains("server-4"));
+    assert!(!run_meshdrive(&laptop.data_directory, "undone --dismiss-saves").await?.contains("plan"));
+    laptop.restart()?;
+    laptop.wait_until_ready().await?;
+    wait_for_undone_list(laptop, EMPTY_LIST).await?;
+    let read = laptop.client.read("plan").with_consistency(Consistency::Latest).with_timeout(TIMEOUT);
+    assert_eq!(read.await?.bytes, "before the backup");
     Ok(())
 }

@@ -11,7 +11,7 @@ use meshdrive_roster::{ACCEPTOR_COUNT, select_acceptors};
 use crate::membership::boot_history::BootHistories;
 use crate::membership::renewals::{RENEWAL_DELAY, RenewalLimiter, is_renewable};
 
-/// A shard decides nothing during its handover, so few share the bandwidth at once.
+/// The shards that are copied or handed over at once. Few share the bandwidth, so that each finishes soon.
 const MAX_HANDOVER_COUNT: usize = 64;
 
 /// A server's reachability. "Long" means for the drive's repair delay.

@@ -1,13 +1,14 @@
 //! Moves shards onto new servers, and away from draining and absent ones, without an admin.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join;
-use meshdrive_core::ids::Slot;
+use futures::future::{join, join_all};
+use meshdrive_core::ids::{PeerId, ShardId, Slot};
 use meshdrive_core::interface::{ChangeOptions, DriveError, DriveResult};
 use meshdrive_core::record::LogId;
-use meshdrive_core::roster::Roster;
+use meshdrive_core::roster::{AcceptorSet, Roster, Shard};
 use meshdrive_roster::{RosterChange, find_peer};
 
 use crate::membership::boot_ids::{is_change, lacks_boot_id, list_unnamed_acceptors};
@@ -19,6 +20,9 @@ use crate::paxos::{BuildContext, CommitError, Committed, Draft, QueueWait, Readi
 const OBSERVATION_INTERVAL: Duration = Duration::from_millis(500);
 /// How long an acceptor of the roster leaves the next change to each live acceptor before it.
 const TAKEOVER_DELAY: Duration = Duration::from_secs(3);
+
+/// The acceptors that may become the next generation of each shard.
+type PreparedSets = BTreeMap<ShardId, Vec<PeerId>>;
 
 impl Membership {
     /// Starts or cancels the transfer of the shards and replicas of the server `peer` to other servers.
@@ -52,20 +56,21 @@ impl Membership {
         let environment = &self.environment;
         let mut tracker = HealthTracker::new(environment.clone());
         // Planning costs milliseconds in a large drive, so it is repeated only when its inputs change.
-        let (mut planned_inputs, mut due_time) = (None, None);
+        let (mut planned_inputs, mut plan, mut due_time) = (None, Vec::new(), None);
         while self.is_roster_acceptor() {
             let (roster, now) = (self.roster.get_roster(), environment.get_time());
             let inputs = self.observe_servers(&mut tracker, &roster).map(|health| (roster.version, health));
             if inputs != planned_inputs {
-                let health = inputs
-                    .as_ref()
-                    .map(|(_, health)| health)
-                    .filter(|health| !health.plan_generations(&roster).is_empty());
+                plan = inputs.iter().flat_map(|(_, health)| health.plan_generations(&roster)).collect();
+                let health = inputs.as_ref().map(|(_, health)| health).filter(|_| !plan.is_empty());
                 due_time = health.map(|health| now + TAKEOVER_DELAY * self.count_preceding_acceptors(&roster, health));
                 planned_inputs = inputs;
             }
             if due_time.is_some_and(|due_time| now >= due_time) {
-                self.begin_generations(&mut tracker).await;
+                let prepared_sets = self.list_prepared_sets(&roster, &plan).await;
+                if !prepared_sets.is_empty() {
+                    self.begin_generations(&mut tracker, prepared_sets).await;
+                }
             }
             _ = environment
                 .run_with_timeout(OBSERVATION_INTERVAL, self.roster.wait_for_version(roster.version + 1))
@@ -86,8 +91,31 @@ impl Membership {
         acceptors.filter(|&&server| server < self.environment.peer_id && health.is_live(server)).count() as u32
     }
 
-    async fn begin_generations(self: &Arc<Self>, tracker: &mut HealthTracker) {
-        let mut builder = GenerationsBuilder { membership: self, tracker, unfinalized_slot: None };
+    /// Has the new acceptors of `plan` copy their shards, and returns the sets of which a quorum has the history.
+    ///
+    /// A shard decides nothing from the naming of a set until that holds.
+    async fn list_prepared_sets(&self, roster: &Roster, plan: &[(ShardId, AcceptorSet)]) -> PreparedSets {
+        let moves_history = |(shard, set): &&(ShardId, AcceptorSet)| {
+            let is_new = |row: &Shard| row.get_acceptor_set().acceptors != set.acceptors;
+            *shard != ShardId::ROSTER && roster.get_shard(*shard).is_some_and(is_new)
+        };
+        let mut requests = BTreeMap::<PeerId, Vec<ShardId>>::new();
+        for (shard, set) in plan.iter().filter(moves_history) {
+            // A planned set names the boot IDs of its live acceptors.
+            set.boot_ids.iter().for_each(|&(server, _)| requests.entry(server).or_default().push(*shard));
+        }
+        let request_copies =
+            async |(server, shards)| (server, self.consensus.recovery.request_copies(server, shards).await);
+        let copies = BTreeMap::from_iter(join_all(requests.into_iter().map(request_copies)).await);
+        let is_prepared = |planned: &&(ShardId, AcceptorSet)| {
+            !moves_history(planned)
+                || planned.1.has_quorum(|server| copies.get(&server).is_some_and(|shards| shards.contains(&planned.0)))
+        };
+        plan.iter().filter(is_prepared).map(|(shard, set)| (*shard, set.acceptors.clone())).collect()
+    }
+
+    async fn begin_generations(self: &Arc<Self>, tracker: &mut HealthTracker, prepared_sets: PreparedSets) {
+        let mut builder = GenerationsBuilder { membership: self, tracker, prepared_sets, unfinalized_slot: None };
         match self.convert_outcome(builder.commit_generations().await) {
             Ok(roster) => tracing::info!(roster_version = roster.version, "shards are moving to new acceptors"),
             Err(error) => tracing::warn!(%error, "cannot move shards to new acceptors"),
@@ -112,6 +140,7 @@ impl Membership {
 struct GenerationsBuilder<'a> {
     membership: &'a Membership,
     tracker: &'a mut HealthTracker,
+    prepared_sets: PreparedSets,
     /// The last slot for which a draft lacked an acceptor's boot ID. Its decision may send that acceptor into a catch-up.
     unfinalized_slot: Option<(Slot, ReadinessSuspension)>,
 }
@@ -131,6 +160,7 @@ impl GenerationsBuilder<'_> {
     async fn build_draft(&mut self, context: &BuildContext) -> Result<Draft, Refusal> {
         let health = self.membership.observe_servers(self.tracker, &context.roster).ok_or(None)?;
         let mut plan = health.plan_generations(&context.roster);
+        plan.retain(|(shard, set)| self.prepared_sets.get(shard) == Some(&set.acceptors));
         if plan.is_empty() {
             return Err(None);
         }

@@ -92,6 +92,7 @@ declare_methods! {
     316 READ_VERSIONS: Members,
     317 READ_OUTCOME: Members,
     318 REQUEST_EPOCH: Servers,
+    350 LEARN_SHARDS: Servers,
     354 QUERY_SHARDS: Servers,
     355 AWAIT_CUTOVERS: Members,
     356 READ_STATES: Servers,

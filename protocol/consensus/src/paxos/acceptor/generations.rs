@@ -6,6 +6,7 @@ use std::ops::Bound;
 use meshdrive_core::certificate::{Incarnation, IncarnationVector};
 use meshdrive_core::content::REPLICA_COUNT;
 use meshdrive_core::environment::{Database, Environment, MonotonicTime, Table, WriteBatch};
+use meshdrive_core::epoch::EpochId;
 use meshdrive_core::ids::{Generation, RosterVersion, ShardId};
 use meshdrive_core::roster::{AcceptorSet, Roster};
 use serde::{Deserialize, Serialize};
@@ -60,6 +61,8 @@ pub struct Generations {
     may_be_first_start: bool,
     roster_version: RosterVersion,
     states: BTreeMap<Generation, GenerationState>,
+    /// The epoch in which this server, as a learner, has a gap index.
+    pub learned_epoch: Option<EpochId>,
 }
 
 fn encode_key(shard: ShardId, generation: Generation) -> Vec<u8> {
@@ -98,7 +101,7 @@ pub fn has_had_state(database: &dyn Database, shard: ShardId) -> bool {
 
 impl Generations {
     pub fn new(shard: ShardId, may_be_first_start: bool) -> Self {
-        Self { shard, may_be_first_start, roster_version: 0, states: BTreeMap::new() }
+        Self { shard, may_be_first_start, roster_version: 0, states: BTreeMap::new(), learned_epoch: None }
     }
 
     pub fn get_state(&mut self, generation: Generation) -> Option<&mut GenerationState> {
@@ -117,7 +120,8 @@ impl Generations {
             let Some(index) = set.find_index(environment.peer_id) else { continue };
             // An acceptor that stays has recorded its gaps without interruption.
             let previous = Generation::checked_sub(generation, 1).and_then(|previous| self.states.get(&previous));
-            let has_gap_index = previous.map_or(generation == 0, |previous| previous.stored.has_gap_index);
+            let has_gap_index = previous.map_or(generation == 0, |previous| previous.stored.has_gap_index)
+                || self.learned_epoch == Some(roster.epochs.find_id(self.shard, generation));
             // Without stored state, an acceptor of a used drive needs that of another, or the shard would restart empty.
             let has_lost_state = generation == 0 && !self.may_be_first_start && set.acceptors.len() >= REPLICA_COUNT;
             let has_previous_state = !roster.needs_handover(self.shard, generation) && !has_lost_state;

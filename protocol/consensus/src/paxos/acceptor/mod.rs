@@ -15,7 +15,7 @@ mod votes;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use event_listener::Event;
 use meshdrive_core::certificate::{CertifiedRecord, IncarnationVector};
@@ -68,6 +68,8 @@ pub struct AcceptorShard {
     pub generation_changes: Event,
     /// Notified for each new head.
     pub head_changes: Event,
+    /// Whether this server keeps the shard's history as a learner. It changes only under the lock of `state`.
+    is_learning: AtomicBool,
 }
 
 /// Promises and votes are shared by the two generations of a handover. Ballots begin with their generation, and it is
@@ -105,7 +107,8 @@ impl Acceptor {
                 closed_slots: ClosedSlots::default(),
                 votes: votes.remove(&shard).unwrap_or_default(),
             });
-            (shard, AcceptorShard { state, generation_changes: Event::new(), head_changes: Event::new() })
+            let (generation_changes, head_changes, is_learning) = Default::default();
+            (shard, AcceptorShard { state, generation_changes, head_changes, is_learning })
         };
         let shards = roster.get_roster().iterate_shards().map(create_shard).collect();
         let lease_timers = LeaseTimers::default();
@@ -192,7 +195,7 @@ impl Acceptor {
         }));
         let acceptor = Arc::downgrade(self);
         self.logs.heads.set_rewind_hook(Box::new(move |file_key, head_slot, batch| {
-            if let Some(acceptor) = acceptor.upgrade().filter(|acceptor| acceptor.decides_log(LogId::File(file_key))) {
+            if let Some(acceptor) = acceptor.upgrade().filter(|acceptor| acceptor.keeps_log(LogId::File(file_key))) {
                 acceptor.history.rewind_log(file_key, head_slot, batch);
             }
         }));
@@ -204,14 +207,32 @@ impl Acceptor {
         }));
     }
 
-    fn decides_log(&self, log: LogId) -> bool {
-        let roster = self.roster.get_roster();
-        is_acceptor(&roster, roster.get_log_shard(log), self.environment.peer_id)
+    /// Returns whether this server is an acceptor or a learner of `shard`.
+    pub fn keeps_history(&self, shard: ShardId) -> bool {
+        // A learner ends only after the roster has made it an acceptor, so the order leaves no gap between the two.
+        self.get_shard(shard).is_learning.load(Ordering::SeqCst)
+            || is_acceptor(&self.roster.get_roster(), shard, self.environment.peer_id)
+    }
+
+    fn keeps_log(&self, log: LogId) -> bool {
+        self.keeps_history(self.roster.get_roster().get_log_shard(log))
+    }
+
+    /// Makes each replaced head of `shard` enter the history, although this server is no acceptor of it.
+    pub fn begin_learning(&self, shard: ShardId) {
+        let _guard = self.lock_shard(shard);
+        self.get_shard(shard).is_learning.store(true, Ordering::SeqCst);
+    }
+
+    pub fn end_learning(&self, shard: ShardId) {
+        let (mut state, _) = self.lock_shard(shard);
+        state.generations.learned_epoch = None;
+        self.get_shard(shard).is_learning.store(false, Ordering::SeqCst);
     }
 
     /// Runs before `head` is visible, so nobody sees a head without its history or its lease timer.
     fn extend_head_write(&self, previous: Option<&CertifiedRecord>, head: &CertifiedRecord, batch: &mut WriteBatch) {
-        let Some(file_key) = head.get_file_key().filter(|_| self.decides_log(head.log)) else { return };
+        let Some(file_key) = head.get_file_key().filter(|_| self.keeps_log(head.log)) else { return };
         self.history.archive_head(file_key, previous, head.slot, batch);
         if previous.is_none_or(|previous| previous.lease_epoch != head.lease_epoch) {
             self.lease_timers.restart_timer(head, self.environment.get_time());

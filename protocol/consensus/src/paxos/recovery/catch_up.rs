@@ -103,9 +103,9 @@ impl Recovery {
     /// This is no catch-up and needs no quorum: a caught-up acceptor has forgotten nothing in its own generation.
     async fn inherit_state(&self, group: Group) -> Result<(), Rejection> {
         let group = &Group { quorum_size: 1, ..group };
-        let changes = self.acceptor.get_shard(group.shard).generation_changes.listen();
-        let sources = run_until_change(self.find_inheritance_sources(group), changes).await?;
-        self.merge_sources(group, &sources).await?;
+        let changes = &self.acceptor.get_shard(group.shard).generation_changes;
+        self.merge_found_sources(group, || run_until_change(self.find_inheritance_sources(group), changes.listen()))
+            .await?;
         self.finish_handover(group.shard, group.generation)
     }
 
@@ -133,19 +133,21 @@ impl Recovery {
     async fn catch_up(&self, group: &Group) -> Result<(), Rejection> {
         let Group { shard, generation, .. } = *group;
         // A round that waits for an acceptor begins again as soon as that acceptor announces its start.
-        let changes = self.acceptor.get_shard(shard).generation_changes.listen();
+        let changes = &self.acceptor.get_shard(shard).generation_changes;
         let incarnation = self.acceptor.update_generation(shard, generation, |state| state.get_incarnation())?;
         // Otherwise a start after a power loss could repeat the counter, and later be superseded by this incarnation.
         self.environment.database.sync().await?;
         let absent = self.find_absent_acceptor(group);
-        let absence_change = pin!(async {
-            while self.find_absent_acceptor(group) == absent {
-                self.environment.sleep(ABSENCE_INTERVAL).await;
-            }
-        });
-        let sources = self.find_sources(group, incarnation, absent);
-        let sources = run_until_change(sources, select(changes, absence_change)).await?;
-        self.merge_sources(group, &sources).await?;
+        let find_sources = || async move {
+            let absence_change = pin!(async {
+                while self.find_absent_acceptor(group) == absent {
+                    self.environment.sleep(ABSENCE_INTERVAL).await;
+                }
+            });
+            run_until_change(self.find_sources(group, incarnation, absent), select(changes.listen(), absence_change))
+                .await
+        };
+        let sources = self.merge_found_sources(group, find_sources).await?;
         self.acceptor
             .update_generation(shard, generation, |state| self.finish_catch_up(state, incarnation, &sources))?
     }

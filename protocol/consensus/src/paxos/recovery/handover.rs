@@ -36,8 +36,9 @@ impl Recovery {
     /// Merges the state of a quorum of `old_group` whose members have stopped, so that it can decide nothing more.
     pub(super) async fn take_over_state(&self, old_group: &Group) -> Result<(), Rejection> {
         let read_source = |acceptor| self.read_votes(old_group, acceptor, RequiredState::Stopped, None);
-        let sources = Round::new(&self.environment, old_group, read_source).collect_quorum(STEP_TIMEOUT).await?;
-        self.merge_sources(old_group, &sources).await?;
+        let find_sources =
+            || async move { Round::new(&self.environment, old_group, read_source).collect_quorum(STEP_TIMEOUT).await };
+        self.merge_found_sources(old_group, find_sources).await?;
         self.finish_handover(old_group.shard, old_group.generation + 1)
     }
 

@@ -127,7 +127,7 @@ impl Recovery {
         }
     }
 
-    /// Deletes the history of `shards`, unless this peer becomes their acceptor again.
+    /// Deletes the history of `shards`, unless this peer becomes their acceptor or learner.
     pub(super) async fn delete_retired_shards(self: Arc<Self>, shards: Vec<ShardId>) {
         for shard in shards {
             while self.delete_retired_page(shard) && self.environment.database.sync().await.is_ok() {}
@@ -136,7 +136,7 @@ impl Recovery {
 
     fn delete_retired_page(&self, shard: ShardId) -> bool {
         // The lock keeps a new generation from beginning between the check and the deletion.
-        let (_state, roster) = self.acceptor.lock_shard(shard);
-        !is_acceptor(&roster, shard, self.environment.peer_id) && self.history.delete_page(shard)
+        let _guard = self.acceptor.lock_shard(shard);
+        !self.acceptor.keeps_history(shard) && self.history.delete_page(shard)
     }
 }

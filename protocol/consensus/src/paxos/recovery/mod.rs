@@ -7,10 +7,12 @@ mod epoch_entry;
 mod epoch_follower;
 mod epoch_planning;
 mod handover;
+mod learning;
 mod lease_expiry;
 mod lease_rounds;
 mod maintenance;
 mod roster_finalization;
+mod sources;
 mod sync;
 mod transfer;
 
@@ -60,6 +62,8 @@ pub struct Recovery {
     shard_queries: Arc<RequestBatcher<ShardQuery>>,
     state_queries: Arc<RequestBatcher<ReadState>>,
     epoch_requests: EpochRequests,
+    learners: learning::Learners,
+    probes: sources::Probes,
     /// The shards in which this acceptor's last catch-up has found no quorum that is caught up.
     shards_without_quorum: Mutex<BTreeSet<ShardId>>,
     /// Returns how long a server has been down, if it has probably failed.
@@ -82,6 +86,8 @@ impl Recovery {
         let recovery = Arc::new(Self {
             state_queries: create_request_batcher(environment.clone()),
             epoch_requests: EpochRequests::default(),
+            learners: Default::default(),
+            probes: Default::default(),
             shards_without_quorum: Mutex::default(),
             find_downtime,
             environment,
@@ -99,6 +105,7 @@ impl Recovery {
         });
         recovery.environment.spawn(recovery.clone().run_server_tasks());
         recovery.serve_epoch_requests();
+        recovery.serve_learners();
         EpochFollower::start(recovery.reader.clone(), recovery.clone());
         recovery
     }

@@ -1,6 +1,7 @@
 //! Quorum sync: brings all heads of a shard on this peer up to date.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -10,6 +11,7 @@ use meshdrive_core::ids::ShardId;
 use meshdrive_core::record::LogId;
 
 use super::Recovery;
+use super::transfer::Source;
 use crate::paxos::client::batcher::compute_resend_period;
 use crate::paxos::messages::{Rejection, RequiredState, Vote};
 use crate::paxos::quorum::{Group, Round};
@@ -84,12 +86,15 @@ impl Recovery {
         timeout: Duration,
     ) -> Result<Vec<Vote>, Rejection> {
         let read_source = |acceptor| self.read_votes(group, acceptor, RequiredState::Active, None);
-        let mut round = Round::new(&self.environment, group, read_source).align_resends(resend_period);
-        let sources = round.collect_quorum(timeout).await?;
-        let pulled_sources = self.copy_heads(group, &sources).await?;
-        self.confirm_sources(group, &pulled_sources).await?;
+        let find_sources = || async move {
+            Round::new(&self.environment, group, read_source).align_resends(resend_period).collect_quorum(timeout).await
+        };
+        let copy_heads = |sources: Arc<[Source]>| async move {
+            self.confirm_sources(group, &self.copy_heads(group, &sources).await?).await
+        };
+        let sources = self.run_transfer(find_sources, copy_heads).await?;
         self.logs.heads.is_current_in(group.shard, group.epoch).then_some(()).ok_or(Rejection::Outdated)?;
-        let votes = sources.into_iter().flat_map(|source| source.value.votes);
+        let votes = sources.iter().flat_map(|source| &source.value.votes).cloned();
         Ok(votes.filter(|vote| vote.proposal.record.slot > self.logs.get_head_slot(vote.proposal.record.log)).collect())
     }
 }

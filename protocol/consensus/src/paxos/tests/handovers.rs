@@ -1,5 +1,9 @@
 //! Replacement of acceptors, the roster log's included.
 
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use meshdrive_core::environment::Method;
 use meshdrive_core::ids::PeerId;
 use meshdrive_core::record::{LogId, RecordKind};
 use meshdrive_core::roster::{PeerKind, Role};
@@ -317,8 +321,7 @@ fn save_waits_until_its_shard_and_the_roster_have_three_acceptors() {
 }
 
 #[test]
-#[should_panic = "a known issue"]
-fn acceptor_that_restarted_while_it_was_cut_off_votes_after_two_other_crashes() {
+fn acceptor_that_restarted_while_it_was_cut_off_waits_for_three_others() {
     let mut cluster = Cluster::launch(5, 1);
     let servers = cluster.servers.clone();
     let handover = cluster.build_handover(&servers);
@@ -329,5 +332,78 @@ fn acceptor_that_restarted_while_it_was_cut_off_votes_after_two_other_crashes() 
     servers[1..3].iter().for_each(|&server| cluster.crash_peer(server));
     cluster.heal_network();
     cluster.run_for(TIMEOUT * 3);
-    assert!(cluster.is_caught_up(servers[4]), "a known issue: the catch-up needs 3 other acceptors");
+    // Its disk may be old, and may have been the third with a record that only the crashed servers now have.
+    assert!(!cluster.is_caught_up(servers[4]));
+    cluster.start_peers(&servers[1..3]);
+    cluster.wait_for_catch_up();
+    assert_eq!(cluster.append_version(cluster.laptops[0], 1), 1);
+}
+
+#[test]
+fn catch_up_replaces_a_crashed_source_within_a_second() {
+    for index in 0..4 {
+        let mut cluster = Cluster::launch(5, 1);
+        let (server, source) = (cluster.servers[4], cluster.servers[index]);
+        cluster.crash_peer(server);
+        (1..=3).for_each(|number| _ = cluster.append_version(cluster.laptops[0], number));
+        // The source answers the reservation and the first round, and then nothing more.
+        let reply_count = AtomicUsize::new(0);
+        cluster.filter_messages(Verdict::Drop, move |message| {
+            let is_answer = message.is_reply && message.destination == server;
+            let increment = usize::from(is_answer && message.method == Method::QUERY_SHARDS);
+            message.source == source && reply_count.fetch_add(increment, Ordering::Relaxed) >= 2
+        });
+        cluster.start_peers(&[server]);
+        let is_ready = || !cluster.get_peer(server).recovery.is_catching_up(SHARD);
+        // Without the crash, it takes 6 round trips.
+        assert!(cluster.run_until(ROUND_TRIP * 6 + Duration::from_secs(1), is_ready), "source {source}");
+    }
+}
+
+#[test]
+fn learners_leave_no_history_for_the_handover() {
+    let cluster = Cluster::launch(10, 1);
+    let (writer, new_acceptors) = (cluster.laptops[0], list_other_servers(&cluster));
+    let planner = cluster.get_peer(cluster.get_roster().roster_shard.get_acceptor_set().acceptors[0]);
+    (1..=3).for_each(|number| _ = cluster.append_version(writer, number));
+    for &server in &new_acceptors {
+        let mut replies = (0..3).map(|_| cluster.block_on(planner.recovery.request_copies(server, vec![SHARD])));
+        assert!(replies.any(|shards| shards == [SHARD]));
+    }
+    cluster.append_version(writer, 4);
+    cluster.filter_messages(Verdict::Drop, |message| message.method == Method::READ_RECORDS);
+    cluster.begin_handover(&new_acceptors);
+    cluster.wait_for_handover();
+    cluster.run_for(TIMEOUT);
+    assert_eq!(cluster.append_version(writer, 1), 1);
+    assert_eq!(cluster.read_history(writer), [1, 2, 3, 4]);
+}
+
+#[test]
+fn learner_that_is_not_named_deletes_its_copy() {
+    let cluster = Cluster::launch(6, 1);
+    let server = list_other_servers(&cluster)[0];
+    let planner = cluster.get_peer(cluster.get_roster().roster_shard.get_acceptor_set().acceptors[0]);
+    (1..=2).for_each(|number| _ = cluster.append_version(cluster.laptops[0], number));
+    let has_history = || cluster.get_peer(server).reader.history.get_record(FILE, 1).is_some();
+    cluster.block_on(planner.recovery.request_copies(server, vec![SHARD]));
+    assert!(cluster.run_until(TIMEOUT, has_history));
+    cluster.run_for(TIMEOUT * 61);
+    assert!(!has_history());
+}
+
+#[test]
+#[should_panic = "a known issue"]
+fn shard_with_all_its_acceptors_starts_without_one_acceptor_of_the_roster() {
+    let mut cluster = Cluster::launch(10, 1);
+    cluster.append_version(cluster.laptops[0], 1);
+    let roster_acceptors = cluster.get_roster().roster_shard.get_acceptor_set().acceptors.clone();
+    let missing = *roster_acceptors.iter().find(|server| !cluster.list_acceptors().contains(server)).unwrap();
+    cluster.crash_peer(missing);
+    cluster.start_peers(&Vec::from_iter(cluster.servers.iter().copied().filter(|&server| server != missing)));
+    cluster.run_for(TIMEOUT * 3);
+    assert!(
+        cluster.run_append(cluster.laptops[0], create_request(2)).is_ok(),
+        "a known issue: the epoch needs the roster"
+    );
 }

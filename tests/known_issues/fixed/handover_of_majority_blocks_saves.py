@@ -23,8 +23,9 @@ def check_case(drive):
     for server in new_servers:
         server.start_process()
     require_true(wait_until(lambda: any(laptop.get_shard_counts()[server.name] for server in new_servers), 60), "no shard moved")
-    durations, statuses, deadline = [], [], time.monotonic() + 40
-    while time.monotonic() < deadline:
+    durations, statuses, deadline = [], [], time.monotonic() + 150
+    while any(laptop.get_shard_counts()[server.name] for server in old_servers):
+        require_true(time.monotonic() < deadline, "the drain has not ended after 150 s")
         start_time = time.monotonic()
         statuses.append(laptop.save_file(f"new-{len(statuses)}", b"x").status)
         durations.append(time.monotonic() - start_time)
@@ -33,4 +34,4 @@ def check_case(drive):
     return failure_count == 0, f"{failure_count} of {len(statuses)} saves failed; the slowest took {max(durations):.1f} s"
 
 
-run_case(check_case, 200)
+run_case(check_case)
