@@ -7,6 +7,7 @@ mod contention;
 mod events;
 mod expiry;
 mod fast_commits;
+mod fences;
 mod lease_endings;
 mod leases;
 mod listings;
