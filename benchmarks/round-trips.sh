@@ -1,21 +1,23 @@
 #!/bin/bash
 # Measures everyday tasks of one laptop in WAN round trips, on the emulated `fibre` network. It needs root.
 # Usage: benchmarks/round-trips.sh [BINARY [TESTBED [TASK_PATTERN]]]
-# A round trip is 60 ms of elapsed time, so local work counts too. The records that the laptop certifies do not depend on
-# the machine's load. A laptop at another site checks each result.
+# A round trip is ROUND_TRIP_MS of elapsed time, 60 by default, so local work counts too. On a busy machine, 300 leaves
+# little but the sequential round trips. The records that the laptop certifies do not depend on the load.
+# A laptop at another site checks each result.
 set -euo pipefail
 
 binary=$(realpath "${1:-target/release/meshdrive}")
 testbed=${2:-target/release/meshdrive-testbed}
 task_pattern=${3:-.}
-round_trip_ms=60
+round_trip_ms=${ROUND_TRIP_MS:-60}
 repeat_count=5
 file_count=20
 repository_file_count=100
+site=jobs/$$/site
 
 if [ -z "${HAS_FLEET:-}" ]; then
     HAS_FLEET=1 exec "$testbed" scenario --binary "$binary" --profile fibre --sites 6 --servers 12 --laptops 2 \
-        run "$0" "$binary" "$testbed" "$task_pattern"
+        --round-trip "${round_trip_ms}ms" run "$0" "$binary" "$testbed" "$task_pattern"
 fi
 
 work_directory=$(mktemp -d)
@@ -33,6 +35,10 @@ count_records() {
 
 read_remote_file() {
     MESHDRIVE_DATA_DIR=$MESHDRIVE_CLUSTER_DIR/laptop-1 "$binary" cat --consistency latest "$1"
+}
+
+wait_for_version() {
+    curl -fsS --unix-socket "$MESHDRIVE_CLUSTER_DIR/laptop-1/api.sock" "http://localhost/v1/files/$1?min_version=$2"
 }
 
 # measure_task NAME RUN_COUNT OPERATION_COUNT SCRIPT [CHECK]: prints the cost of one of the operations that each run of
@@ -70,7 +76,7 @@ sqlite3 seed/rows.db 'CREATE TABLE rows (value)'
 for name in overwrite sed vim cli dav; do echo 0 > "seed/$name"; done
 for index in $(seq "$repeat_count"); do touch "seed/cli-$index" "seed/dav-$index"; done
 cp -r source seed/removed
-"$binary" put --recursive seed site > /dev/null
+"$binary" put --recursive seed $site > /dev/null
 "$binary" --json mount drive > mount.log &
 until [ -s mount.log ]; do kill -0 $!; sleep 0.1; done
 # A laptop commits in one round trip once it has its roster lease.
@@ -79,41 +85,53 @@ sleep 5
 printf '%-44s%10s%10s%10s\n' 'Round trips and records' median worst records
 # shellcheck disable=SC2016
 {
-    measure_task 'mount: overwrite' $repeat_count 1 'echo $run > drive/site/overwrite' \
-        '[ "$(read_remote_file site/overwrite)" = $run ]'
-    measure_task 'mount: sed -i' $repeat_count 1 'sed -i s/.*/$run/ drive/site/sed' \
-        '[ "$(read_remote_file site/sed)" = $run ]'
-    measure_task 'mount: cp -r, each file' 3 $file_count 'cp -r source drive/site/cp-$run' \
-        'read_remote_file site/cp-$run/aa | cmp - source/aa'
-    measure_task 'mount: rsync -a, each file' 1 $file_count 'rsync -a source/ drive/site/rsync' \
-        'read_remote_file site/rsync/aa | cmp - source/aa'
-    measure_task 'mount: rm -r, each file' 1 $file_count 'rm -r drive/site/removed' \
-        'if read_remote_file site/removed/aa 2> /dev/null; then false; fi'
+    measure_task 'mount: overwrite' $repeat_count 1 'echo $run > drive/$site/overwrite' \
+        '[ "$(read_remote_file $site/overwrite)" = $run ]'
+    measure_task 'mount: sed -i' $repeat_count 1 'sed -i s/.*/$run/ drive/$site/sed' \
+        '[ "$(read_remote_file $site/sed)" = $run ]'
+    measure_task 'mount: cp -r, each file' 3 $file_count 'cp -r source drive/$site/cp-$run' \
+        'read_remote_file $site/cp-$run/aa | cmp - source/aa'
+    measure_task 'mount: rsync -a, each file' 1 $file_count 'rsync -a source/ drive/$site/rsync' \
+        'read_remote_file $site/rsync/aa | cmp - source/aa'
+    measure_task 'mount: rm -r, each file' 1 $file_count 'rm -r drive/$site/removed' \
+        'if read_remote_file $site/removed/aa 2> /dev/null; then false; fi'
     measure_task 'mount: sqlite3 process with one commit' $repeat_count 1 \
-        'sqlite3 drive/site/rows.db "INSERT INTO rows VALUES ($run)"' \
-        'read_remote_file site/rows.db | cmp - drive/site/rows.db'
+        'sqlite3 drive/$site/rows.db "INSERT INTO rows VALUES ($run)"' \
+        'read_remote_file $site/rows.db | cmp - drive/$site/rows.db'
     measure_task 'mount: each of 20 commits of one connection' 3 20 \
-        'seq -f "INSERT INTO rows VALUES (%g);" 20 | sqlite3 -bail drive/site/rows.db' \
-        'read_remote_file site/rows.db | cmp - drive/site/rows.db'
-    measure_task 'mount: ogr2ogr -append, GeoPackage' 3 1 'ogr2ogr -append drive/site/points.gpkg points.csv' \
-        'read_remote_file site/points.gpkg > copy.gpkg; [ "$(sqlite3 copy.gpkg "SELECT count(*) FROM points")" = 40 ]'
-    measure_task 'mount: ogr2ogr -append, shapefile' 3 1 'ogr2ogr -append drive/site/points.shp points.csv' \
-        'read_remote_file site/points.shp | cmp - drive/site/points.shp'
-    measure_task 'mount: vim, from start to exit' 3 1 'vim --clean -es -c "s/.*/$run/" -c wq drive/site/vim' \
-        '[ "$(read_remote_file site/vim)" = $run ]'
-    measure_task "mount: git clone of $repository_file_count files" 1 1 'git clone --quiet "file://$PWD/repository" drive/site/git' \
-        'read_remote_file site/git/aa | cmp - repository/aa'
-    measure_task 'WebDAV: overwrite' $repeat_count 1 'echo $run > local; call_http dav/site/dav -T local' \
-        '[ "$(read_remote_file site/dav)" = $run ]'
-    measure_task 'WebDAV: new file' $repeat_count 1 'call_http dav/site/dav-new-$run -T source/aa'
-    measure_task 'WebDAV: new directory' $repeat_count 1 'call_http dav/site/dav-directory-$run -X MKCOL'
+        'seq -f "INSERT INTO rows VALUES (%g);" 20 | sqlite3 -bail drive/$site/rows.db' \
+        'read_remote_file $site/rows.db | cmp - drive/$site/rows.db'
+    measure_task 'mount: ogr2ogr -append, GeoPackage' 3 1 'ogr2ogr -append drive/$site/points.gpkg points.csv' \
+        'read_remote_file $site/points.gpkg > copy.gpkg; [ "$(sqlite3 copy.gpkg "SELECT count(*) FROM points")" = 40 ]'
+    measure_task 'mount: ogr2ogr -append, shapefile' 3 1 'ogr2ogr -append drive/$site/points.shp points.csv' \
+        'read_remote_file $site/points.shp | cmp - drive/$site/points.shp'
+    measure_task 'mount: vim, from start to exit' 3 1 'vim --clean -es -c "s/.*/$run/" -c wq drive/$site/vim' \
+        '[ "$(read_remote_file $site/vim)" = $run ]'
+    measure_task "mount: git clone of $repository_file_count files" 1 1 'git clone --quiet "file://$PWD/repository" drive/$site/git' \
+        'read_remote_file $site/git/aa | cmp - repository/aa'
+    measure_task 'mount: new file, until a colleague has it' $repeat_count 1 \
+        'cp source/aa drive/$site/new-$run; wait_for_version $site/new-$run 1'
+    measure_task 'WebDAV: overwrite' $repeat_count 1 'echo $run > local; call_http dav/$site/dav -T local' \
+        '[ "$(read_remote_file $site/dav)" = $run ]'
+    measure_task 'WebDAV: new file' $repeat_count 1 'call_http dav/$site/dav-new-$run -T source/aa'
+    measure_task 'WebDAV: new directory' $repeat_count 1 'call_http dav/$site/dav-directory-$run -X MKCOL'
     measure_task 'WebDAV: rename' $repeat_count 1 \
-        'call_http dav/site/dav-$run -X MOVE -H "Destination: http://localhost/dav/site/dav-moved-$run"'
-    measure_task 'WebDAV: delete' $repeat_count 1 'call_http dav/site/dav-moved-$run -X DELETE'
-    measure_task 'command line: overwrite' $repeat_count 1 'echo $run | "$binary" put --force - site/cli' \
-        '[ "$(read_remote_file site/cli)" = $run ]'
-    measure_task 'command line: new file' $repeat_count 1 '"$binary" put source/aa site/cli-new-$run'
-    measure_task 'command line: new directory' $repeat_count 1 '"$binary" mkdir site/cli-directory-$run'
-    measure_task 'command line: rename' $repeat_count 1 '"$binary" mv site/cli-$run site/cli-moved-$run'
-    measure_task 'command line: delete' $repeat_count 1 '"$binary" rm site/cli-moved-$run'
+        'call_http dav/$site/dav-$run -X MOVE -H "Destination: http://localhost/dav/$site/dav-moved-$run"'
+    measure_task 'WebDAV: delete' $repeat_count 1 'call_http dav/$site/dav-moved-$run -X DELETE'
+    measure_task 'command line: overwrite' $repeat_count 1 'echo $run | "$binary" put --force - $site/cli' \
+        '[ "$(read_remote_file $site/cli)" = $run ]'
+    measure_task 'command line: new file' $repeat_count 1 '"$binary" put source/aa $site/cli-new-$run'
+    measure_task 'command line: new directory' $repeat_count 1 '"$binary" mkdir $site/cli-directory-$run'
+    measure_task 'command line: rename' $repeat_count 1 '"$binary" mv $site/cli-$run $site/cli-moved-$run'
+    measure_task 'command line: delete' $repeat_count 1 '"$binary" rm $site/cli-moved-$run'
+    if [[ 'sync: ' =~ $task_pattern ]]; then
+        "$binary" put --recursive source $site/synchronized > /dev/null
+        "$binary" sync --once synchronized $site/synchronized > /dev/null
+        "$binary" sync synchronized $site/synchronized > sync.log &
+        sleep 3
+    fi
+    measure_task 'sync: new file, until a colleague has it' $repeat_count 1 \
+        'cp source/aa synchronized/new-$run; wait_for_version $site/synchronized/new-$run 1'
+    measure_task 'sync: overwrite, until a colleague has it' $repeat_count 1 \
+        'echo $run > synchronized/aa; wait_for_version $site/synchronized/aa $((run + 1))'
 }

@@ -106,6 +106,7 @@ impl<'a> Call<'a> {
     pub async fn receive_response(self) -> DriveResult<Response> {
         let Self { peer, request, is_write, timeout, upload_guard: _upload_guard } = self;
         let timeout_ms = Some(u64::try_from(timeout.as_millis()).unwrap_or(u64::MAX));
+        let start_time = tokio::time::Instant::now();
         let response = tokio::select! {
             response = request.query(&TimeoutQuery { timeout_ms }).send() => response,
             () = peer.wait_until_unresponsive(timeout) => {
@@ -114,6 +115,7 @@ impl<'a> Call<'a> {
         };
         let response = response.map_err(|error| convert_error(peer, is_write, &error))?;
         let status = response.status();
+        tracing::trace!(url = %response.url(), is_write, %status, duration = ?start_time.elapsed(), "called the peer");
         if status.is_success() {
             return Ok(response);
         }

@@ -24,13 +24,19 @@ pub struct LinkOptions {
     /// The longest wait in a link's queue.
     #[arg(long, default_value = "100ms", value_parser = humantime::parse_duration)]
     link_queue: Duration,
+    /// The round trip between any two sites. Default: the profile's.
+    #[arg(long, value_parser = humantime::parse_duration)]
+    round_trip: Option<Duration>,
     /// Declare no site's link class or NAT in the fleet file.
     #[arg(long)]
     pub(crate) undeclared_links: bool,
 }
 
 impl LinkOptions {
-    pub(crate) fn apply_to(&self, config: WanConfig) -> WanConfig {
+    pub(crate) fn apply_to(&self, mut config: WanConfig) -> WanConfig {
+        if let Some(round_trip) = self.round_trip {
+            config.links.iter_mut().for_each(|link| link.round_trip = round_trip / 2);
+        }
         let variation = Variation {
             min_rate_share: self.min_link_share,
             change_period: self.link_change_period,
