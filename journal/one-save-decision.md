@@ -106,3 +106,16 @@ Each row has two histories that need different answers, and that look the same t
 | A new rclone reads from where an earlier one stopped, and gets 412 | The earlier one continues after a listing, and would mix two versions. A resumed download also opens a new connection. |
 | The journal of a finished commit is stored after its database, and is applied | A crash just before the journal's deletion leaves the same two files. A local disk gives the same result. |
 | A user generates a file again unread, and gets a needless copy | They save a stale local copy. |
+| A user renames a file away and creates it again, both unread, and gets a needless copy | They save a stale local copy with a backup, which they delete next. The calls up to the creation are equal. |
+| Ana has had the lines 1 to 30, and appends them again. Ben and then Ana delete the first line, and she gets a needless copy. | She puts the lines 3 to 30 before her old copy. The reads and the bytes are equal. |
+| A database that `cp` has stored with its `-wal` gets a needless copy when the log is replayed | The log is that of [an earlier state](bug-k13-mount-stored-log.md), and the replay undoes a commit. |
+| An SQLite connection cannot commit after its directory is renamed | None is needed: a local disk gives "attempt to write a readonly database" too. |
+
+## Needless copies that a rule has removed
+
+| Case | Rule |
+| --- | --- |
+| WebDAV: a new file at the path of one that was read, and then archived with its directory | The mount's rule, which is now `Evidence::record_archiving`: only bytes that undo the colleague's change raise doubt. |
+| An `UPDATE` of the newest GeoPackage, by a user who had read two versions | A commit moves rows within their page, so blocks proved nothing. Without a change of the schema, rows are now compared one by one. The change counter and the pages must also fit, since two users can make the same change. |
+
+`sync`'s kernel leases [stay](sync-local-rules.md), and fail some opens with `O_NONBLOCK`. Nothing else finds every writer, and nothing else keeps a reader from two states of a shapefile.

@@ -30,7 +30,7 @@ has seen. A client that sends no name counts as the API, which only adds doubt.
 
 ## Figures
 
-`WithApiReads` runs the client simulation with three reads in four through the API. The mount and WebDAV lose no edit in 460 schedules each, and `sync` none in 20.
+`WithApiReads` runs the client simulation with three reads in four through the API. Without the records, the mount and WebDAV each fail 4 of 60 schedules. With them they lose no edit in 460 schedules each, and `sync` none in 20.
 `stale_save_through_other_interface_leaves_no_copy.py` checks 15 pairs of real interfaces, and that a file which was never had gets no copy.
 
 ## Costs

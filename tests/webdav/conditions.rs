@@ -78,6 +78,7 @@ async fn writes_evaluate_their_conditions_and_destination() {
 async fn peer_that_is_behind_the_clients_etag_returns_no_older_version() {
     let drive = TestDrive::start_fleet().await;
     drive.append_as_colleague("plan", "1").await;
+    drive.get_laptop().client.read("plan").await.unwrap();
     drive.fleet.peers[..4].iter().for_each(|server| server.pause().unwrap());
     let client = drive.create_client("cache");
     client.expect_status(200, "GET plan", &[], "").await;

@@ -15,6 +15,15 @@ use crate::lock_files::is_lock_file;
 /// A version that another program had before the user's last save is considered for this many versions.
 const MAX_SUPERSEDED_DISTANCE: u64 = 16;
 
+impl Evidence {
+    /// Records that the user has renamed the replaced file away with its directory. One who has read it starts a new file,
+    /// and only bytes that undo its changes show otherwise.
+    pub fn record_archiving(&mut self) {
+        let versions = self.older_versions.iter_mut().filter(|version| version.likelihood == Likelihood::Unlikely);
+        versions.for_each(|version| version.likelihood = Likelihood::Remote);
+    }
+}
+
 impl FileBases {
     /// Describes a save that replaces `current`, or that creates the file at `path` if that is `None`.
     ///

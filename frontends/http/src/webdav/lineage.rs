@@ -122,7 +122,11 @@ impl WebDav {
             if let Some(displaced) = self.get_lineage().find_displaced_directory(&ancestor).await?
                 && let Some(displaced_path) = rebase_path(path, &ancestor, &displaced)
             {
-                return self.describe_displaced_file(request, &displaced_path).await;
+                let mut evidence = self.describe_displaced_file(request, &displaced_path).await?;
+                if displaced_path != *path {
+                    evidence.record_archiving();
+                }
+                return Ok(evidence);
             }
         }
         Ok(Evidence::default())

@@ -1,7 +1,7 @@
 //! Derives the [`Evidence`] of each way to save from the records.
 
 use meshdrive_client::lock_files::is_lock_file;
-use meshdrive_client::{Evidence, FileBases, Likelihood};
+use meshdrive_client::{Evidence, FileBases};
 use meshdrive_core::interface::{DriveResult, Etag, VersionInfo};
 use meshdrive_core::path::DrivePath;
 
@@ -204,11 +204,8 @@ impl CallerHistory {
         // A name such as `old` has been that of unrelated directories.
         self.trace_bases_below(caller, &replaced, &DrivePath::ROOT).await?;
         let mut evidence = self.describe_bases(caller, &self.get_bases(caller, &replaced), &replaced, false).await?;
-        // A user who has read the file and archived it starts a new one. Only bytes that undo its changes show otherwise.
         if displaced_path != path {
-            let versions =
-                evidence.older_versions.iter_mut().filter(|version| version.likelihood == Likelihood::Unlikely);
-            versions.for_each(|version| version.likelihood = Likelihood::Remote);
+            evidence.record_archiving();
         }
         Ok(Evidence { is_refusable: false, ..evidence })
     }
