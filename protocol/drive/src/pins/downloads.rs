@@ -100,6 +100,7 @@ impl Pins {
             let entry = &file.version.entry;
             let own_parts = self.metadata_reader.list_other_parts(file_key, entry).into_iter();
             let mut parts = self.metadata_reader.list_unreturned_parts(file_key, entry);
+            parts.extend(self.metadata_reader.list_unsettled_parts(file_key, entry));
             parts.extend(own_parts.filter(|(part_key, _)| !part_key.is_internal()));
             for (part_key, part_version) in parts {
                 let pins = self.list_pins_without_part(part_key, part_version);

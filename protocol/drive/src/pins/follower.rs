@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::{FutureExt, StreamExt, stream};
 use meshdrive_core::backoff::Backoff;
 use meshdrive_core::disk_mutex::DiskMutex;
-use meshdrive_core::entry::EntryKind;
+use meshdrive_core::entry::{Entry, EntryKind};
 use meshdrive_core::environment::MonotonicTime;
 use meshdrive_core::ids::{DirectoryId, FileKey, PathHash, Version};
 use meshdrive_core::interface::{DEFAULT_TIMEOUT, DriveError, DriveResult};
@@ -469,6 +469,11 @@ impl PinFollower {
             self.pins.trees.remove_file(self.pin, file_key);
             drop(progress);
             self.pins.release_file(file_key);
+            // A listing must know that the name was absent, if a deferred transaction uses it again.
+            let is_deletion = |entry: &Entry| entry.is_tombstone() && entry.get_last_part_version() <= file.version;
+            if let Some(tombstone) = self.pins.get_newest_entry(file_key).filter(is_deletion) {
+                self.pins.metadata_reader.record_returned(file_key, tombstone);
+            }
         }
     }
 

@@ -14,7 +14,7 @@ use crate::gossip::messages::{Coverage, MAX_PAGE_LENGTH};
 use crate::gossip::metadata_reader::RECHECK_INTERVAL;
 use crate::gossip::policy::Read;
 use crate::gossip::view::{Selection, Snapshot, SnapshotEntry};
-use crate::gossip::visibility_filter::Verdict;
+use crate::gossip::visibility_filter::{Overrides, Verdict};
 use crate::gossip::{MetadataReader, ReadError, ReadPolicy, Visibility};
 
 /// A short page reads at least this many logs at a time, since many may be deleted.
@@ -49,12 +49,13 @@ pub struct ListingCursor {
     boot_id: BootId,
     /// `None` while a laptop still fetches the heads that follow `after`.
     snapshot_id: Option<u64>,
+    overrides_id: u64,
     after: NameHash,
 }
 
 impl fmt::Display for ListingCursor {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{}.{}.{}", self.boot_id, self.snapshot_id.unwrap_or(0), self.after)
+        write!(formatter, "{}.{}.{}.{}", self.boot_id, self.snapshot_id.unwrap_or(0), self.overrides_id, self.after)
     }
 }
 
@@ -62,9 +63,13 @@ impl FromStr for ListingCursor {
     type Err = ();
 
     fn from_str(text: &str) -> Result<Self, ()> {
-        let [boot_id, snapshot_id, after] = Vec::from_iter(text.split('.'))[..] else { return Err(()) };
-        let (boot_id, snapshot_id) = (BootId(boot_id.parse().or(Err(()))?), snapshot_id.parse().or(Err(()))?);
-        Ok(Self { boot_id, snapshot_id: Some(snapshot_id).filter(|&id| id > 0), after: after.parse().or(Err(()))? })
+        let [boot_id, snapshot_id, overrides_id, after] = Vec::from_iter(text.split('.'))[..] else { return Err(()) };
+        Ok(Self {
+            boot_id: BootId(boot_id.parse().or(Err(()))?),
+            snapshot_id: Some(snapshot_id.parse().or(Err(()))?).filter(|&id| id > 0),
+            overrides_id: overrides_id.parse().or(Err(()))?,
+            after: after.parse().or(Err(()))?,
+        })
     }
 }
 
@@ -134,7 +139,7 @@ impl MetadataReader {
                     (range.after, coverage) = (covered.end, coverage.min(page_coverage));
                     let Some(after) = covered.end else { break };
                     if environment.get_time() >= pause_time {
-                        let next = Some(ListingCursor { boot_id, snapshot_id: None, after });
+                        let next = Some(ListingCursor { boot_id, snapshot_id: None, overrides_id: 0, after });
                         return Ok(EntryPage { entries: Vec::new(), next });
                     }
                 }
@@ -146,12 +151,42 @@ impl MetadataReader {
             }
         };
         let query = PageQuery { limit, has_tombstones, is_continuation: range.after.is_some(), coverage, policy };
-        let EntryPage { entries, next } = self.read_snapshot(&snapshot, range, query).await?;
-        let next = next.inspect(|_| snapshot.retain());
-        Ok(EntryPage {
-            entries,
-            next: next.map(|after| ListingCursor { boot_id, snapshot_id: Some(snapshot.id), after }),
-        })
+        let kept_overrides = &self.visibility_filter.overrides;
+        let overrides = match cursor.filter(|cursor| cursor.snapshot_id.is_some()) {
+            Some(cursor) => kept_overrides.lock().find_overrides(cursor.overrides_id),
+            None => self.decide_overrides(&snapshot, directory, query).await.map(Arc::new),
+        };
+        let overrides = overrides.ok_or(ReadError::UnknownCursor)?;
+        let EntryPage { entries, next } = self.read_snapshot(&snapshot, &overrides, range, query).await?;
+        let build_cursor = |after| {
+            snapshot.retain();
+            let overrides_id = kept_overrides.lock().retain_overrides(overrides);
+            ListingCursor { boot_id, snapshot_id: Some(snapshot.id), overrides_id, after }
+        };
+        Ok(EntryPage { entries, next: next.map(build_cursor) })
+    }
+
+    /// Evaluates together all logs of `snapshot` whose transactions replace a pinned version, since the pin may advance
+    /// between two pages. Returns `None` if the snapshot has ended.
+    async fn decide_overrides(
+        &self,
+        snapshot: &Snapshot<'_>,
+        directory: DirectoryId,
+        query: PageQuery,
+    ) -> Option<Overrides> {
+        let (filter, read) = (&self.visibility_filter, self.begin_page(query.policy));
+        let mut next = (read.permits_pins() && filter.has_pinned_files(&directory.0)).then_some(None);
+        let mut logs = Vec::new();
+        while let Some(after) = next {
+            let (page, end) = snapshot.read_page(after, MAX_PAGE_LENGTH)?;
+            logs.extend(page.into_iter().filter(|log| {
+                log.entry.as_ref().is_some_and(|entry| !filter.list_replaced_pins(log.file_key, entry).is_empty())
+            }));
+            next = end.map(Some);
+        }
+        let verdicts = filter.evaluate_page(&logs, true, query.coverage, read).await;
+        let pairs = logs.iter().zip(verdicts);
+        Some(pairs.map(|(log, verdict)| (log.file_key, self.build_listed_entry(log, verdict, read))).collect())
     }
 
     /// Returns at most `limit` entries of `directory` whose name hashes are greater than `after`. The page is empty only
@@ -219,7 +254,7 @@ impl MetadataReader {
 
     async fn list_range(&self, range: NameRange, query: PageQuery) -> Result<EntryPage, ReadError> {
         self.publish_range(range, query.coverage, query.policy).await?;
-        self.read_snapshot(&self.view.create_snapshot(range.directory), range, query).await
+        self.read_snapshot(&self.view.create_snapshot(range.directory), &Overrides::new(), range, query).await
     }
 
     /// Publishes the held logs of `range` as far as possible. It fails if a read with `policy` may not use one's
@@ -254,6 +289,7 @@ impl MetadataReader {
     async fn read_snapshot(
         &self,
         snapshot: &Snapshot<'_>,
+        overrides: &Overrides,
         mut range: NameRange,
         query: PageQuery,
     ) -> Result<EntryPage, ReadError> {
@@ -276,14 +312,23 @@ impl MetadataReader {
                 logs.truncate(excess_index);
                 next = logs.last().map(|last| last.file_key.name_hash);
             }
-            let (is_whole, read) = (!is_continuation && next.is_none(), self.begin_page(query.policy));
+            let (overridden, logs): (Vec<_>, Vec<_>) =
+                logs.into_iter().partition(|log| overrides.contains_key(&log.file_key));
+            let is_whole = !is_continuation && next.is_none() && overrides.is_empty();
+            let read = self.begin_page(query.policy);
             let verdicts = self.visibility_filter.evaluate_page(&logs, is_whole, query.coverage, read).await;
             let listed =
                 logs.iter().zip(verdicts).filter_map(|(log, verdict)| self.build_listed_entry(log, verdict, read));
+            let listed = listed.chain(overridden.iter().filter_map(|log| overrides[&log.file_key].clone()));
             entries.extend(
                 listed.filter(|listed| query.has_tombstones || !listed.is_available || !listed.entry.is_tombstone()),
             );
-            if entries.len() > limit {
+            entries.sort_by_key(|listed| listed.file_key);
+            // Deleted names that fall back have filled the page, so the directory is not listed whole after all.
+            if entries.len() > limit && is_whole {
+                (entries, is_continuation) = (Vec::new(), true);
+                continue;
+            } else if entries.len() > limit {
                 entries.truncate(limit);
                 next = entries.last().map(|last| last.file_key.name_hash);
             }
@@ -328,9 +373,6 @@ impl MetadataReader {
         let &SnapshotEntry { file_key, lease, .. } = log;
         let (entry, is_available) = match verdict {
             Verdict::Visible(entry) | Verdict::Pinned(entry) => (entry, true),
-            Verdict::Blocked(entry, _) if self.visibility_filter.has_pinned_former_name(file_key, &entry, read) => {
-                return None;
-            }
             Verdict::Blocked(entry, _) => (entry, false),
             // A pin needs an unpublished name too, because a head that is older than its subscription causes no event.
             Verdict::Absent if read.policy.visibility == Visibility::Peek => {

@@ -186,7 +186,7 @@ impl MetadataReader {
         ControlFlow::Break(match self.evaluate_file(file_key, coverage, read).await {
             Verdict::Absent if min_version == 0 => Ok(None),
             Verdict::Visible(entry) | Verdict::Pinned(entry) if entry.version >= min_version => Ok(Some(entry)),
-            Verdict::Blocked(entry, Blocker::Content | Blocker::OtherPart)
+            Verdict::Blocked(entry, Blocker::Content | Blocker::OtherPart | Blocker::Deferred)
                 if !read.policy.needs_content && entry.version >= min_version =>
             {
                 Ok(Some(entry))

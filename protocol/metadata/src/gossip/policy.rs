@@ -82,6 +82,15 @@ impl Read {
         self.policy.consistency == Consistency::Latest
     }
 
+    /// Returns whether this read may get a pinned version in place of a newer one.
+    pub fn permits_pins(self) -> bool {
+        match self.policy.visibility {
+            Visibility::Peek => false,
+            Visibility::Newest => self.is_offline(),
+            Visibility::Returned | Visibility::Pinned => !self.is_latest(),
+        }
+    }
+
     pub fn is_offline(self) -> bool {
         self.policy.consistency == Consistency::Offline
     }

@@ -73,8 +73,8 @@ impl ReadStart {
 
 impl Model {
     pub fn begin_read(&self, environment: &Environment, policy: ReadPolicy) -> ReadStart {
-        let may_use_pin = self.watermarks.pinning_peers.contains(&environment.peer_id)
-            && (policy.consistency == Consistency::Offline || policy.visibility == Visibility::Returned);
+        let may_use_pin = self.has_pin(environment.peer_id)
+            && (policy.consistency == Consistency::Offline || policy.visibility != Visibility::Newest);
         let watermarks = if may_use_pin { &self.watermarks.delivered } else { &self.watermarks.returned };
         let get_watermarks = |boot_id| watermarks.get(&(environment.peer_id, boot_id)).cloned().unwrap_or_default();
         let get_newest = |&file_key| (file_key, (self.get_entries(file_key).len() as Version, Rule::ReadsAreMonotonic));
@@ -84,6 +84,10 @@ impl Model {
             Consistency::Offline => get_watermarks(Some(environment.boot_id)),
         };
         ReadStart { time: self.world.get_time(), lower_bounds, may_use_pin }
+    }
+
+    pub fn has_pin(&self, peer: PeerId) -> bool {
+        self.watermarks.pinning_peers.contains(&peer)
     }
 
     pub fn add_pin(&mut self, peer: PeerId) {
@@ -171,13 +175,21 @@ impl Model {
     /// Checks that some state with only whole transactions has exactly the names of `listing` in `directory`.
     ///
     /// It raises the lowest candidate until that is such a state. An omitted name may be at any of its tombstones.
-    fn check_whole_transactions(&self, directory: DirectoryId, listing: &[ListedEntry]) -> CheckResult {
+    /// With `may_use_pin`, an unavailable name may be at any of its files: a client gets no version for it.
+    fn check_whole_transactions(
+        &self,
+        directory: DirectoryId,
+        listing: &[ListedEntry],
+        may_use_pin: bool,
+    ) -> CheckResult {
         listing.iter().try_for_each(|listed| self.check_decided_entry(listed.file_key, &listed.entry))?;
         // An unavailable tombstone stands for the file that it deletes.
         let get_version =
             |listed: &ListedEntry| listed.entry.version - Version::from(listed.entry.kind == EntryKind::Tombstone);
-        let listed = Cut::from_iter(listing.iter().map(|listed| (listed.file_key, get_version(listed))));
-        let (mut cut, mut unvisited) = (Cut::new(), Vec::from_iter(listed.clone()));
+        let (exact, named): (Vec<_>, Vec<_>) = listing.iter().partition(|listed| listed.is_available || !may_use_pin);
+        let listed = Cut::from_iter(exact.into_iter().map(|listed| (listed.file_key, get_version(listed))));
+        let named = Cut::from_iter(named.into_iter().map(|listed| (listed.file_key, 1)));
+        let (mut cut, mut unvisited) = (Cut::new(), Vec::from_iter(listed.clone().into_iter().chain(named.clone())));
         while let Some((file_key, mut version)) = unvisited.pop() {
             if let Some(&listed_version) = listed.get(&file_key) {
                 ensure!(
@@ -186,14 +198,16 @@ impl Model {
                     "a listing has version {listed_version} of {file_key:?}, and a part that needs version {version}"
                 );
             } else if file_key.directory == directory {
-                let is_absent = |entry: &&Entry| entry.version >= version && entry.kind == EntryKind::Tombstone;
-                let tombstone = self.get_entries(file_key).iter().find(is_absent);
+                let is_absent = !named.contains_key(&file_key);
+                let is_match = |entry: &&Entry| entry.version >= version && entry.is_tombstone() == is_absent;
+                let matching = self.get_entries(file_key).iter().find(is_match);
+                let verb = if is_absent { "omits" } else { "names" };
                 ensure!(
-                    tombstone.is_some(),
+                    matching.is_some(),
                     TransactionsAreAtomic,
-                    "a listing omits {file_key:?}, and has a part that needs its version {version}"
+                    "a listing {verb} {file_key:?}, and has a part that needs its version {version}"
                 );
-                version = tombstone.map_or(version, |tombstone| tombstone.version);
+                version = matching.map_or(version, |matching| matching.version);
             }
             let visited_version = cut.entry(file_key).or_default();
             let new_entries = self.get_entries_through(file_key, version).iter().skip(*visited_version as usize);
@@ -211,9 +225,7 @@ impl Model {
         directory: DirectoryId,
         listing: &[ListedEntry],
     ) -> CheckResult {
-        if !start.may_use_pin {
-            self.check_whole_transactions(directory, listing)?;
-        }
+        self.check_whole_transactions(directory, listing, start.may_use_pin)?;
         self.count_event("listings");
         for listed in listing.iter().filter(|listed| listed.is_available) {
             self.check_visibility(services, start.time, listed.file_key, &listed.entry)?;

@@ -3,6 +3,8 @@
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use super::*;
+use crate::random::Distributions;
+use crate::workload::{Target, Write};
 use crate::{Rule, Violation};
 
 /// Pins `tree` on [`LAPTOP`], with one file in each of `directory_count` directories.
@@ -234,4 +236,92 @@ fn offline_read_gets_the_pinned_version_while_the_holders_of_a_newer_one_still_s
     let version = simulation.block_on(create_client(&cluster, LAPTOP).read_version(saved.file_id.0, policy));
     let violation = Violation::new(Rule::ReturnedVersionsAreReadable, format!("the offline read gets {version:?}"));
     assert!(version == Some(1), "{violation:?}");
+}
+
+/// Has [`SERVER`] change a pinned directory, while [`LAPTOP`] lists it, lacks new content and loses its link.
+fn list_lagging_pin(seed: u64) -> Option<Violation> {
+    const PATHS: [&str; 5] = ["tree/0/file", "tree/0/a", "tree/0/b", "tree/0/c", "tree/other"];
+    let simulation = Simulation::new(seed);
+    let cluster = start_cluster(&simulation);
+    let (world, writer, reader) = (&cluster.world, create_client(&cluster, SERVER), create_client(&cluster, LAPTOP));
+    simulation.block_on(writer.submit_write(Write::Append(Target::new(PATHS[0])))).unwrap();
+    cluster.checker.lock_model().add_pin(LAPTOP);
+    simulation.block_on(cluster.get_services(LAPTOP)?.pins.add_pin(&parse_path("tree"))).unwrap();
+    simulation.run_for(Duration::from_secs(1));
+    let get_file_key = |path| simulation.block_on(writer.read_target(path)).base.map(|(file_key, ..)| file_key);
+    let (directory, mut is_connected) = (get_file_key(PATHS[0])?.directory, true);
+    for _ in 0..40 {
+        let paths = world.generate_sample(&PATHS, 3);
+        let mut targets = simulation.block_on(join_all(paths.iter().map(|path| writer.read_target(path))));
+        targets.sort_by_key(|target| target.base.is_none());
+        let [first, second, _] = <[Target; 3]>::try_from(targets.clone()).ok()?;
+        let consistency = world.generate_choice(&[Consistency::Offline, Consistency::Offline, Consistency::Local]);
+        let visibility = world.generate_choice(&[Visibility::Newest, Visibility::Pinned]);
+        let submit_write = |write| drop(simulation.block_on(writer.submit_write(write)));
+        match world.generate_range(0..20) {
+            0..=1 => submit_write(Write::Replace(first)),
+            2..=4 => submit_write(Write::FileSet(targets[..world.generate_range(2..=3)].to_vec())),
+            5..=7 => submit_write(Write::Move { source: first, destination: second }),
+            8 => submit_write(Write::Delete(first)),
+            9..=11 => {
+                let (is_stalled, methods) = (world.generate_bool(0.7), [Method::FETCH_OBJECTS, Method::PUSH_OBJECTS]);
+                deliver_only(&simulation, move |message| {
+                    !(is_stalled && message.destination == LAPTOP && methods.contains(&message.method))
+                });
+            }
+            12..=13 => {
+                is_connected = !is_connected;
+                if is_connected {
+                    simulation.heal_network()
+                } else {
+                    simulation.isolate_peer(LAPTOP)
+                }
+                simulation.run_for(Duration::from_secs(world.generate_choice(&[0, 8])));
+            }
+            14 if let Some((file_key, ..)) = first.base => {
+                _ = simulation.block_on(reader.read_content(file_key, consistency));
+            }
+            _ => {
+                let (reader, length) = (reader.clone(), world.generate_choice(&[1, 2, 100]));
+                let policy = ReadPolicy { visibility, ..ReadPolicy::new(consistency, DEFAULT_TIMEOUT) };
+                world.spawn(async move { reader.list_pages(directory, policy, length, Duration::from_secs(1)).await });
+            }
+        }
+        simulation.run_for(Duration::from_millis(world.generate_choice(&[0, 100, 1000])));
+    }
+    simulation.run_for(Duration::from_secs(5));
+    cluster.checker.take_results().0
+}
+
+#[test]
+fn listings_of_a_lagging_pin_have_whole_transactions() {
+    for seed in 0..40 {
+        assert_eq!(list_lagging_pin(seed), None, "seed {seed}");
+    }
+}
+
+#[test]
+fn listing_of_a_lagging_pin_has_the_old_name_of_a_changed_and_moved_file() {
+    let simulation = Simulation::new(1);
+    let cluster = start_pinned_tree(&simulation, 1);
+    deliver_only(&simulation, |message| {
+        message.destination != LAPTOP || ![Method::FETCH_OBJECTS, Method::PUSH_OBJECTS].contains(&message.method)
+    });
+    let saved = simulation.block_on(append_body(&cluster, SERVER, "tree/0/file", WriteOptions::default())).unwrap();
+    let (from, to, from_etag) = (saved.path, parse_path("tree/0/new"), Some(saved.etag));
+    let (writer, laptop) = (cluster.get_services(SERVER).unwrap(), cluster.get_services(LAPTOP).unwrap());
+    let request = MoveRequest { from, to, from_etag, ..MoveRequest::default() };
+    simulation.block_on(writer.namespace.move_entry(request, WriteOptions::default())).unwrap();
+    let list_names = |consistency| {
+        simulation.run_for(DEFAULT_TIMEOUT);
+        let (path, page, policy) =
+            (parse_path("tree/0"), Default::default(), ReadPolicy::new(consistency, DEFAULT_TIMEOUT));
+        let entries = simulation.block_on(laptop.namespace.list_directory(&path, &page, policy)).unwrap().entries;
+        Vec::from_iter(entries.into_iter().map(|entry| entry.name))
+    };
+    let names = [Consistency::Offline, Consistency::Local].map(list_names);
+    simulation.isolate_peer(LAPTOP);
+    let names = [&names[..], &[list_names(Consistency::Offline)]].concat();
+    let violation = Violation::new(Rule::TransactionsAreAtomic, format!("the listings have {names:?}"));
+    assert!(names == [["file"], ["new"], ["file"]], "{violation:?}");
 }

@@ -1,6 +1,7 @@
 //! Reads, listings, history and events.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt};
@@ -107,11 +108,17 @@ impl Client {
     }
 
     pub(super) async fn list_directory(&self) {
-        let (directory, policy) =
-            (self.generate_file_key().directory, ReadPolicy::new(self.generate_consistency(), self.timeout));
-        let world = &self.cluster.world;
+        let (world, directory) = (&self.cluster.world, self.generate_file_key().directory);
+        let is_pinning = self.cluster.checker.lock_model().has_pin(self.peer);
+        let visibility = if is_pinning && world.generate_bool(0.5) { Visibility::Pinned } else { Visibility::Newest };
+        let policy = ReadPolicy { visibility, ..ReadPolicy::new(self.generate_consistency(), self.timeout) };
         let (length, pause) =
             (world.generate_choice(&PAGE_LENGTHS), self.cluster.plan.pace * world.generate_choice(&[0, 1, 4]));
+        self.list_pages(directory, policy, length, pause).await;
+    }
+
+    /// Lists `directory` in pages of `length` entries, with `pause` between them.
+    pub async fn list_pages(&self, directory: DirectoryId, policy: ReadPolicy, length: usize, pause: Duration) {
         self.run_read(async move |services, checker| {
             let start = checker.lock_model().begin_read(&services.environment, policy);
             tracing::info!(?directory, ?policy, length, "listing begins");

@@ -148,10 +148,10 @@ impl Intents {
     /// that take effect through it.
     pub fn observe_head(&self, head: &Record, previous_head: Option<&Record>) -> Vec<(FileKey, Version)> {
         let previous_entry = previous_head.and_then(|previous_head| self.get_decided_entry(previous_head));
-        if let Some((file_key, previous_entry)) = head.get_file_key().zip(previous_entry)
-            && previous_entry.version < get_highest_version(head)
-        {
-            self.context.store_past_part(file_key, previous_entry);
+        // An intent supersedes the entry of its own head, which this peer may not have had before.
+        let entries = previous_entry.into_iter().chain(head.entry.as_ref().filter(|&it| Some(it) != previous_entry));
+        for entry in entries.filter(|entry| entry.version < get_highest_version(head)) {
+            head.get_file_key().inspect(|&file_key| self.context.store_past_part(file_key, entry));
         }
         let Some(entry) = &head.entry else { return Vec::new() };
         let is_first_proof = self.record_outcome(entry, true);

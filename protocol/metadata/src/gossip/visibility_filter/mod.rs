@@ -4,8 +4,9 @@
 //! every other part of its transaction. The head store has already verified its certificate, and a file key is only
 //! reachable through its parent's entry, which has passed before.
 
-mod moved_pins;
+mod listing_overrides;
 mod pinned_versions;
+mod pinned_view;
 mod returned_parts;
 mod transactions;
 mod watermarks;
@@ -20,6 +21,8 @@ use meshdrive_core::entry::{Entry, EntryKind};
 use meshdrive_core::environment::StorageError;
 use meshdrive_core::ids::{FileKey, TransactionId, Version};
 
+use self::listing_overrides::ListingOverrides;
+pub(crate) use self::listing_overrides::Overrides;
 use self::transactions::Readiness;
 pub(crate) use self::watermarks::read_watermark_version;
 use self::watermarks::{ReadWatermark, ReadWatermarks};
@@ -33,6 +36,7 @@ use crate::gossip::view::{PublishedView, Selection, SnapshotEntry};
 const PREFERRED: usize = 0;
 const FALLBACK: usize = 1;
 const PINNED: usize = 2;
+const DEFERRED: usize = 3;
 
 /// Why a version does not pass.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -43,6 +47,8 @@ pub(crate) enum Blocker {
     Content,
     #[error("another part of its move or file set is unavailable")]
     OtherPart,
+    #[error("a pin does not have all of its move or file set yet")]
+    Deferred,
     #[error("another part of its move or file set has not reached this peer")]
     UnknownPart {
         /// Whether the version has its own key and content.
@@ -66,8 +72,7 @@ pub(crate) enum Verdict {
     /// Another log's version depends on one of this log, which has not arrived.
     Missing,
     Visible(Entry),
-    /// No version from the read watermark on passes, so the read gets this older one, which a pin keeps. Or it gets
-    /// a tombstone that does not count as returned, since its transaction replaces such a version.
+    /// No version from the read watermark on passes, so the read gets this older one, which a pin keeps.
     Pinned(Entry),
     /// No permitted version passes. It holds the newest one.
     Blocked(Entry, Blocker),
@@ -84,6 +89,10 @@ struct Candidate {
     is_confirmed: bool,
     /// `false` if the read may not use the published entry, so that `entry` only explains the failure.
     is_settled: bool,
+    /// Whether the read must have the transactions of `entry`, so that none is deferred.
+    is_required: bool,
+    /// Whether the read may omit the name while it has only deferred versions.
+    may_omit: bool,
     /// The visible version, or what blocks `entry`.
     result: Result<Entry, Blocker>,
 }
@@ -95,12 +104,14 @@ pub(crate) struct VisibilityFilter {
     watermarks: ReadWatermarks,
     /// Serializes the updates of pinned versions.
     pinned_lock: DiskMutex<()>,
+    pub overrides: DiskMutex<ListingOverrides>,
 }
 
 impl VisibilityFilter {
     pub fn new(context: Arc<Context>, view: Arc<PublishedView>, availability: Arc<dyn Availability>) -> Self {
         let watermarks = ReadWatermarks::new(context.environment.clone());
-        Self { context, view, availability, watermarks, pinned_lock: DiskMutex::default() }
+        let (pinned_lock, overrides) = Default::default();
+        Self { context, view, availability, watermarks, pinned_lock, overrides }
     }
 
     /// Decides what `read` shows of `file_key`, whose `coverage` was obtained before this call.
@@ -121,13 +132,21 @@ impl VisibilityFilter {
             Some(Selection::Unpublished(None)) => return Verdict::Missing,
             Some(Selection::Published(None, _)) | None => return Verdict::Absent,
         };
-        self.evaluate_candidates(vec![candidate], read).await.pop().unwrap_or(Verdict::Absent)
+        match self.evaluate_candidates(vec![candidate], read).await.pop() {
+            // The name is absent in both states, so the tombstone need not count as returned.
+            Some(Verdict::Blocked(entry, Blocker::Deferred))
+                if entry.is_tombstone() && !self.find_earlier_state(file_key).has_name =>
+            {
+                Verdict::Visible(entry)
+            }
+            verdict => verdict.unwrap_or(Verdict::Absent),
+        }
     }
 
     /// Decides what a listing shows of each of `logs`. Unless `is_whole`, the directory has further pages.
     ///
     /// A fallback to a version before a transaction counts only if no other result depends on that transaction. Another
-    /// page may, so then only a pinned file has such a fallback.
+    /// page may, so then there is no such fallback.
     pub async fn evaluate_page(
         &self,
         logs: &[SnapshotEntry],
@@ -144,8 +163,10 @@ impl VisibilityFilter {
                 let mut candidate = self.build_candidate(*file_key, entry.clone()?, is_confirmed, read);
                 let (entry, version) = (&candidate.entry, candidate.watermark.version);
                 let entry_version = entry.version;
-                let is_required =
-                    required_indexes.contains(&index) || (!is_whole && self.get_pinned_entry(*file_key).is_none());
+                let is_required = required_indexes.contains(&index) || !is_whole;
+                let versions = if is_required { entry.get_last_part_version() } else { 0 }..=entry.version;
+                candidate.pinned.take_if(|pinned| !versions.contains(&pinned.version));
+                (candidate.is_required, candidate.may_omit) = (is_required, true);
                 // A read that began after the snapshot may have raised the read watermark above it.
                 if version > entry.version.max(*watermark_version)
                     || (is_required && version < entry.get_last_part_version())
@@ -163,19 +184,28 @@ impl VisibilityFilter {
                     verdict => verdict,
                 };
             }
-            indexes = self.list_lagging_logs(logs, &verdicts);
+            indexes = self.list_lagging_logs(logs, &verdicts, read);
             indexes.retain(|&index| required_indexes.insert(index));
             if indexes.is_empty() {
-                return verdicts;
+                break;
             }
         }
+        for (log, verdict) in logs.iter().zip(&mut verdicts) {
+            if matches!(verdict, Verdict::Blocked(_, Blocker::Deferred))
+                && !self.find_earlier_state(log.file_key).has_name
+            {
+                *verdict = Verdict::Absent;
+            }
+        }
+        verdicts
     }
 
     /// Returns the indexes of the `verdicts` that show a state before a part on which another of them depends.
-    fn list_lagging_logs(&self, logs: &[SnapshotEntry], verdicts: &[Verdict]) -> Vec<usize> {
+    fn list_lagging_logs(&self, logs: &[SnapshotEntry], verdicts: &[Verdict], read: Read) -> Vec<usize> {
         let find_fallback = |(index, (log, verdict)): (usize, (&SnapshotEntry, &Verdict))| {
             let version = match verdict {
-                Verdict::Visible(entry) => entry.version,
+                Verdict::Visible(entry) | Verdict::Pinned(entry) => entry.version,
+                Verdict::Blocked(_, Blocker::Deferred) => self.find_earlier_state(log.file_key).version,
                 // It is listed as the unavailable file that it deletes.
                 Verdict::Blocked(entry, _) if entry.is_tombstone() => entry.version - 1,
                 _ => return None,
@@ -186,28 +216,45 @@ impl VisibilityFilter {
         if fallbacks.is_empty() {
             return Vec::new();
         }
-        let shown = Vec::from_iter(logs.iter().zip(verdicts).filter_map(|(log, verdict)| match verdict {
-            Verdict::Blocked(entry, _) if entry.is_tombstone() => {
-                Some((log.file_key, Entry { version: entry.version - 1, transaction: None, ..entry.clone() }))
+        let has_pins = read.permits_pins() && self.has_pinned_files(&[]);
+        let list_parts = |entries: Vec<(FileKey, &Entry)>| match has_pins {
+            true => self.list_unsettled_parts(entries),
+            false => self.list_unreturned_versions(entries),
+        };
+        let (mut shown, mut parts) = (Vec::new(), Vec::new());
+        for (&SnapshotEntry { file_key, .. }, verdict) in logs.iter().zip(verdicts) {
+            match verdict {
+                Verdict::Absent | Verdict::Missing | Verdict::Blocked(_, Blocker::Deferred) => {}
+                // The file that it deletes depends on the earlier parts of its log.
+                Verdict::Blocked(entry, _) if entry.is_tombstone() => {
+                    let earlier_parts = list_parts(vec![(file_key, &Entry { transaction: None, ..entry.clone() })]);
+                    parts.extend(earlier_parts.into_iter().filter(|&(part_key, _)| part_key != file_key));
+                }
+                Verdict::Visible(entry) | Verdict::Pinned(entry) | Verdict::Blocked(entry, _) => {
+                    shown.push((file_key, entry));
+                }
             }
-            Verdict::Visible(entry) | Verdict::Blocked(entry, _) => Some((log.file_key, entry.clone())),
-            _ => None,
-        }));
-        let required = self.list_unreturned_versions(shown.iter().map(|(file_key, entry)| (*file_key, entry)));
+        }
+        parts.extend(list_parts(shown));
+        // The highest version of each log comes last, and stays.
+        parts.sort_unstable();
+        let required = BTreeMap::from_iter(parts);
         let is_lagging = |&(index, version): &(usize, Version)| {
             let file_key = logs[index].file_key;
-            version < required.get(&file_key).copied().unwrap_or(0).max(self.get_watermark_version(file_key))
+            // `required` has no version up to these bounds.
+            let floor =
+                if has_pins { self.get_settled_version(file_key) } else { self.get_watermark_version(file_key) };
+            version < required.get(&file_key).copied().unwrap_or(0).max(floor)
         };
         fallbacks.into_iter().filter(is_lagging).map(|(index, _)| index).collect()
     }
 
     async fn evaluate_candidates(&self, mut candidates: Vec<Candidate>, read: Read) -> Vec<Verdict> {
-        for rank in [PREFERRED, FALLBACK, PINNED] {
+        for rank in [PREFERRED, FALLBACK, PINNED, DEFERRED] {
             let undecided = candidates.iter_mut().filter(|candidate| candidate.result.is_err());
             self.make_choices_visible(undecided.collect(), rank, read).await;
         }
-        let build_verdict = |Candidate { file_key, entry, watermark, result, .. }| match result {
-            Ok(visible) if self.would_hide_pinned_version(file_key, &visible, read) => Verdict::Pinned(visible),
+        let build_verdict = |Candidate { entry, watermark, result, .. }| match result {
             Ok(visible) if visible.version < watermark.version => Verdict::Pinned(visible),
             Ok(visible) => Verdict::Visible(visible),
             Err(blocker) => Verdict::Blocked(entry, blocker),
@@ -221,13 +268,18 @@ impl VisibilityFilter {
             .filter_map(|candidate| Some((self.rank_choices(candidate, read)[rank]?.clone(), candidate)))
             .collect();
         let versions: Vec<_> = choices.iter().map(|(entry, candidate)| (candidate.file_key, entry)).collect();
-        let results = self.check_versions(&versions, read).await;
+        let mut results = self.check_versions(&versions, read).await;
+        if read.permits_pins() {
+            let indexes = Vec::from_iter((0..choices.len()).filter(|&index| !choices[index].1.is_required));
+            let versions = Vec::from_iter(indexes.iter().map(|&index| versions[index]));
+            let deferrals = self.list_deferrals(&versions, rank != DEFERRED, read).await;
+            for (index, _) in indexes.into_iter().zip(deferrals).filter(|&(_, is_deferred)| is_deferred) {
+                results[index] = Err(Blocker::Deferred);
+            }
+        }
         for ((entry, candidate), result) in choices.into_iter().zip(results) {
             let is_newest = candidate.is_settled && entry.version == candidate.entry.version;
-            if result.is_ok()
-                && read.policy.visibility != Visibility::Peek
-                && !self.would_hide_pinned_version(candidate.file_key, &entry, read)
-            {
+            if result.is_ok() && read.policy.visibility != Visibility::Peek {
                 self.record_visibility(candidate.file_key, &entry, is_newest && candidate.is_confirmed);
                 self.record_shown_tombstone(candidate.file_key, &entry);
             }
@@ -244,30 +296,34 @@ impl VisibilityFilter {
     fn build_candidate(&self, file_key: FileKey, entry: Entry, is_confirmed: bool, read: Read) -> Candidate {
         Candidate {
             file_key,
-            entry,
             watermark: self.watermarks.get_watermark(file_key),
             pinned: self.find_pinned_fallback(file_key, read),
             is_confirmed,
             is_settled: true,
+            is_required: false,
+            may_omit: entry.is_tombstone(),
             result: Err(Blocker::Outcome),
+            entry,
         }
     }
 
+    /// Returns whether `read` may get a version below the newest. An earlier start may have left `watermark` too low.
+    fn permits_fallback(&self, watermark: &ReadWatermark, read: Read) -> bool {
+        read.is_offline() || (watermark.confirmed_in == Some(self.context.environment.boot_id) && !read.is_latest())
+    }
+
     /// Returns the versions that `read` may show without going backward, the preferred one first.
-    fn rank_choices<'a>(&self, candidate: &'a Candidate, read: Read) -> [Option<&'a Entry>; 3] {
+    fn rank_choices<'a>(&self, candidate: &'a Candidate, read: Read) -> [Option<&'a Entry>; 4] {
         let Candidate { entry, watermark, pinned, is_settled, .. } = candidate;
         let newest = Some(entry).filter(|entry| *is_settled && entry.version >= watermark.version);
         // A read watermark above the head was raised by a concurrent read of a newer head.
-        let is_watermark_usable = (*is_settled && watermark.version > entry.version)
-            || read.is_offline()
-            || (watermark.confirmed_in == Some(self.context.environment.boot_id) && !read.is_latest());
+        let is_watermark_usable =
+            (*is_settled && watermark.version > entry.version) || self.permits_fallback(watermark, read);
         let is_watermark_useful = watermark.version >= read.policy.min_version
             && newest.is_none_or(|entry| entry.version > watermark.version);
         let returned = watermark.entry.as_ref().filter(|_| is_watermark_usable && is_watermark_useful);
-        let replaces_file = returned.is_some_and(|returned| returned.kind == EntryKind::File)
-            && (entry.kind == EntryKind::File || self.awaits_pinned_part(entry, read));
-        let is_moved = entry.kind == EntryKind::Tombstone && entry.transaction.is_some();
-        let pinned = pinned.as_ref().filter(|_| is_watermark_usable && (entry.kind == EntryKind::File || is_moved));
+        let replaces_file = returned.is_some_and(|returned| [returned.kind, entry.kind] == [EntryKind::File; 2]);
+        let pinned = pinned.as_ref().filter(|_| is_watermark_usable && entry.kind != EntryKind::Directory);
         // A program has replaced the file by deleting or moving it first.
         let is_recreated = entry.kind == EntryKind::File && pinned.is_some();
         let returned = returned.filter(|returned| !is_recreated || returned.kind != EntryKind::Tombstone);
@@ -278,27 +334,27 @@ impl VisibilityFilter {
             Visibility::Newest | Visibility::Pinned => self.get_pinned_entry(candidate.file_key).is_some(),
             Visibility::Peek => false,
         };
-        if replaces_file && prefers_returned() { [returned, newest, pinned] } else { [newest, returned, pinned] }
+        // Without an earlier state, a deferred version is better than none if all of its transactions are available.
+        let deferred = newest.filter(|_| {
+            candidate.result == Err(Blocker::Deferred)
+                && (!candidate.may_omit || self.find_earlier_state(candidate.file_key).has_name)
+        });
+        let [first, second] = if replaces_file && prefers_returned() { [returned, newest] } else { [newest, returned] };
+        [first, second, pinned, deferred]
     }
 
     /// Checks whether each of `versions`, which have all taken effect, passes now.
     pub async fn check_versions(&self, versions: &[(FileKey, &Entry)], read: Read) -> Vec<Result<(), Blocker>> {
         let (mut results, readinesses) =
             join(self.check_dependencies(versions, read), self.check_transactions(versions, read)).await;
-        for ((result, &(file_key, entry)), readiness) in results.iter_mut().zip(versions).zip(readinesses) {
-            let is_pinned =
-                || self.find_permitted_pinned_entry(file_key, read).is_some_and(|old| old.version < entry.version);
+        for ((result, (_, entry)), readiness) in results.iter_mut().zip(versions).zip(readinesses) {
             *result = match readiness {
                 None => Err(Blocker::UnknownPart { is_available: result.is_ok() }),
-                // The destination of a move is listed as unavailable, so its source must not be listed as well,
-                // unless a pin keeps the file under that name.
-                Some(Readiness::Unavailable) if entry.kind == EntryKind::Tombstone && !is_pinned() => *result,
+                // The destination of a move is listed as unavailable, so its source must not be listed as well.
+                Some(Readiness::Unavailable) if entry.kind == EntryKind::Tombstone => *result,
                 Some(Readiness::Superseding | Readiness::Unavailable) => result.and(Err(Blocker::OtherPart)),
                 Some(Readiness::Ready) => *result,
             };
-            if result.is_ok() && self.hides_only_readable_version(file_key, entry, read).await {
-                *result = Err(Blocker::OtherPart);
-            }
             self.context.metrics.blocked_versions.inc_by(u64::from(result.is_err()));
         }
         results
@@ -315,12 +371,9 @@ impl VisibilityFilter {
             published_flags = versions.iter().map(is_published).collect();
         }
         // The read watermarks of a transaction's parts rise together, so the parts are checked together only once.
-        // But parts that can still fall back to their pinned versions must do that together.
         let find_transaction = |(&(file_key, entry), &is_published): (&(FileKey, &Entry), &bool)| {
             let id = entry.transaction.as_ref().filter(|_| is_published)?.id;
-            let has_fallback =
-                || self.find_pinned_fallback(file_key, read).is_some_and(|old| old.version < entry.version);
-            (self.has_unreturned_transaction(file_key, entry) || has_fallback()).then_some(id)
+            self.has_unreturned_transaction(file_key, entry).then_some(id)
         };
         let ids: Vec<Option<TransactionId>> = versions.iter().zip(&published_flags).map(find_transaction).collect();
         let transactions =

@@ -67,6 +67,7 @@ impl VisibilityFilter {
     /// Raises the read watermarks for `entry`, which is published, and for the parts that it depends on.
     pub(super) fn record_visibility(&self, file_key: FileKey, entry: &Entry, is_confirmed: bool) {
         let parts = self.list_unreturned_versions([(file_key, entry)]);
+        self.record_earlier_states(file_key, entry, &parts);
         // A crash may lose any suffix of these writes, and a part that is marked as returned raises no read watermark.
         self.raise_watermarks((file_key, entry), is_confirmed, &parts);
         let mut batch = WriteBatch::default();
@@ -93,6 +94,7 @@ impl VisibilityFilter {
             self.watermarks.raise_watermarks(vec![(file_key, watermark)]);
             return None;
         };
+        self.record_delivered(file_key, &entry);
         let is_published = self.view.includes(file_key, &entry);
         let parts = match is_published {
             true => self.list_unreturned_versions([(file_key, &entry)]),
