@@ -4,6 +4,7 @@ mod idle;
 mod many_files;
 mod plot;
 mod population;
+mod queries;
 
 use clap::Parser;
 
@@ -15,6 +16,8 @@ enum Command {
     Idle(idle::IdleOptions),
     /// Measure restarts, saves, reads and listings on servers that already hold many files.
     ManyFiles(many_files::ManyFilesOptions),
+    /// Measure `du`, `find` and a page of changes on a laptop of a drive with many files.
+    Queries(queries::QueryOptions),
     /// Plot reports of `meshdrive-testbed bench --json` against the number of peers.
     Plot(plot::PlotOptions),
 }
@@ -24,6 +27,7 @@ async fn main() -> anyhow::Result<()> {
     match Command::parse() {
         Command::Idle(options) => idle::measure_idle_fleet(&options).await,
         Command::ManyFiles(options) => many_files::measure_large_drive(&options).await,
+        Command::Queries(options) => queries::measure_queries(&options).await,
         Command::Plot(options) => plot::plot_reports(&options),
     }
 }

@@ -5,8 +5,8 @@ use std::pin::pin;
 use anyhow::{Context, Result};
 use clap::Args;
 use futures::{Stream, StreamExt, TryStreamExt};
-use meshdrive_client::trees::{NamePattern, search_tree};
-use meshdrive_core::interface::{Drive, FileKind, ReadOptions, VersionInfo};
+use meshdrive_client::trees::search_tree;
+use meshdrive_core::interface::{Drive, FileKind, NamePattern, ReadOptions, VersionInfo};
 use meshdrive_core::path::DrivePath;
 
 use crate::arguments::{ConsistencyArgument, parse_drive_path};
@@ -71,7 +71,7 @@ pub async fn list_entries(session: &Session, arguments: ListArguments) -> Result
 }
 
 pub async fn find_entries(session: &Session, FindArguments { pattern, path, listing }: FindArguments) -> Result<()> {
-    let matches = search_tree(&session.drive, path, pattern, listing.to_read_options(session));
+    let matches = search_tree(&session.drive, path, pattern, listing.to_read_options(session)).await;
     print_sorted_entries(session, matches.map_err(convert_listing_error), 0, listing.long).await
 }
 

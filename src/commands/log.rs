@@ -3,8 +3,8 @@
 use anyhow::{Context, Result};
 use clap::Args;
 use futures::TryStreamExt;
-use meshdrive_client::trees::{ChangeFilter, list_changes, stream_history};
-use meshdrive_core::interface::{BaseKind, Drive, FileKind, MoveTracing, ReadOptions, VersionInfo};
+use meshdrive_client::trees::{stream_history, walk_changes};
+use meshdrive_core::interface::{BaseKind, ChangeFilter, Drive, FileKind, MoveTracing, ReadOptions, VersionInfo};
 use meshdrive_core::path::DrivePath;
 
 use super::list::format_columns;
@@ -13,8 +13,10 @@ use crate::failure::create_usage_error;
 use crate::session::Session;
 use crate::terminal::{OutputFormat, format_size};
 
-/// The changes are sorted in memory, where each takes about 700 bytes.
+/// Without a catalog, the changes are sorted in memory, where each takes about 700 bytes.
 const MAX_CHANGE_COUNT: usize = 250_000;
+/// The longest page that a peer returns.
+const PAGE_LENGTH: usize = 1000;
 
 #[derive(Args)]
 pub struct LogArguments {
@@ -49,7 +51,7 @@ pub async fn list_history(session: &Session, arguments: LogArguments) -> Result<
     let (path, filter) = (path.unwrap_or_default(), ChangeFilter { member, since_ns, cursor: None });
     let options = consistency.to_read_options(session.timeout);
     if recursive {
-        return print_changes(session, path, &filter, options).await;
+        return print_changes(session, path, filter, options).await;
     }
     // A script may pass any version number that it reads here to a command on `path`.
     let moves = if follow || session.format == OutputFormat::Text { MoveTracing::Follow } else { MoveTracing::Link };
@@ -65,8 +67,18 @@ pub async fn list_history(session: &Session, arguments: LogArguments) -> Result<
     Ok(())
 }
 
-async fn print_changes(session: &Session, root: DrivePath, filter: &ChangeFilter, options: ReadOptions) -> Result<()> {
-    let changes = list_changes(&session.drive, &root, filter, MAX_CHANGE_COUNT + 1, options).await.context(root)?;
+async fn print_changes(
+    session: &Session,
+    root: DrivePath,
+    mut filter: ChangeFilter,
+    options: ReadOptions,
+) -> Result<()> {
+    while let Ok(page) = session.drive.query_changes(&root, filter.clone(), PAGE_LENGTH, options).await {
+        page.versions.iter().try_for_each(|info| print_change(session, info))?;
+        let Some(cursor) = page.next_cursor else { return Ok(()) };
+        filter.cursor = Some(cursor.parse()?);
+    }
+    let changes = walk_changes(&session.drive, &root, &filter, MAX_CHANGE_COUNT + 1, options).await.context(root)?;
     changes.iter().try_for_each(|info| print_change(session, info))?;
     let build_error =
         || create_usage_error(format!("more than {MAX_CHANGE_COUNT} changes: add --since, --at or --member"));

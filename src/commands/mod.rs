@@ -26,6 +26,7 @@ mod setup;
 mod status;
 mod sync;
 mod undone;
+mod usage;
 mod web;
 
 use std::io::{self, Write};
@@ -116,6 +117,8 @@ pub enum ClientCommand {
     Log(log::LogArguments),
     /// List the conflict copies, with both authors; delete a copy once its changes are in the file
     Conflicts(conflicts::ConflictsArguments),
+    /// Show the current and the retained bytes of a tree, by directory or by member
+    Du(usage::UsageArguments),
     /// Make a file or tree as it was, by new versions
     Restore(restore::RestoreArguments),
     /// Print each new version as it appears
@@ -215,6 +218,7 @@ async fn run_client_command(command: ClientCommand, session: &Session) -> Result
         ClientCommand::Mv(arguments) => organize::move_entry(session, arguments).await,
         ClientCommand::Rm(arguments) => remove::remove_paths(session, arguments).await,
         ClientCommand::Log(arguments) => log::list_history(session, arguments).await,
+        ClientCommand::Du(arguments) => usage::print_usage(session, arguments).await,
         ClientCommand::Conflicts(arguments) => conflicts::print_conflicts(session, arguments).await,
         ClientCommand::Restore(arguments) => restore::restore_path(session, arguments).await,
         ClientCommand::Watch(arguments) => log::watch_versions(session, arguments).await,

@@ -31,6 +31,22 @@ async fn mv_renames_moves_into_directories_and_replaces_only_with_force() -> Res
 }
 
 #[tokio::test]
+async fn du_lists_current_and_retained_bytes_by_directory_and_by_member() -> Result<()> {
+    let (_fleet, ana, ben) = launch_drive().await?;
+    ana.run_script("printf 12345 | meshdrive put - jobs/north/a; printf 123 | meshdrive put - jobs/south/b").await?;
+    ben.run_script("printf 12 | meshdrive put --force - jobs/north/a; printf 1 | meshdrive append jobs/c").await?;
+    let read_rows = async |command| ana.run_script(&format!("meshdrive {command} | tr -s ' '")).await;
+    let total = "6 B 5 B 3 total of /jobs\n";
+    let directories = "CURRENT RETAINED FILES DIRECTORY\n2 B 5 B 1 north/\n3 B 0 B 1 south/\n";
+    assert_eq!(read_rows("du JOBS").await?, format!("{directories}{total}"));
+    let members = "CURRENT RETAINED FILES MEMBER\n3 B 5 B 2 user-1\n3 B 0 B 1 user-0\n";
+    assert_eq!(read_rows("du jobs --by member").await?, format!("{members}{total}"));
+    assert_eq!(ana.collect_field("meshdrive du --json jobs/north/a", "retained_bytes").await?, [5]);
+    assert_contains(&ana.run_failing_script("meshdrive du jobs/west", 4).await?, &["jobs/west"]);
+    Ok(())
+}
+
+#[tokio::test]
 async fn watch_prints_new_versions_under_its_prefix() -> Result<()> {
     let (_fleet, ana, ben) = launch_drive().await?;
     let mut watch = ana.spawn_command("meshdrive watch /logs/")?;

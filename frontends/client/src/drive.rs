@@ -8,11 +8,13 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use eventsource_stream::{Event, Eventsource};
 use futures::{StreamExt, stream};
+use jiff::{SignedDuration, Timestamp};
 use meshdrive_core::ids::FileKey;
 use meshdrive_core::interface::{
-    Attributes, Body, DirectoryPage, Drive, DriveError, DriveResult, DriveSpace, DriveStream, FileId, FileKind,
-    FileReader, FileSetPart, HistoryPage, LeaseGrant, LeaseHolder, MoveRequest, PageRequest, PinStatus, ReadOptions,
-    TreeMark, VersionInfo, VersionRef, VersionStatus, WriteMode, WriteOptions,
+    Attributes, Body, ChangeFilter, ChangeList, DirectoryPage, Drive, DriveError, DriveResult, DriveSpace, DriveStream,
+    FileId, FileKind, FileReader, FileSetPart, HistoryPage, LeaseGrant, LeaseHolder, MoveRequest, NamePattern,
+    PageRequest, PinStatus, ReadOptions, SearchResult, TreeMark, TreeUsage, VersionInfo, VersionRef, VersionStatus,
+    WriteMode, WriteOptions,
 };
 use meshdrive_core::path::DrivePath;
 use reqwest::Method;
@@ -22,8 +24,8 @@ use crate::call::{Call, create_lost_reply_error};
 use crate::reader::HttpFileReader;
 use crate::request_body::{encode_edit, encode_file_set};
 use crate::wire::{
-    ERROR_EVENT, EmptyReply, EventQuery, FileLocation, LeaseQuery, LeaseState, MarkReply, PatchQuery, PinList,
-    ProblemDetails, VersionList, VersionQuery, VersionStatusReply,
+    ChangeQuery, ERROR_EVENT, EmptyReply, EventQuery, FileLocation, LeaseQuery, LeaseState, MarkReply, PatchQuery,
+    PinList, ProblemDetails, SearchQuery, VersionList, VersionQuery, VersionStatusReply, WalkQuery,
 };
 
 #[async_trait]
@@ -145,6 +147,45 @@ impl Drive for HttpDrive {
     ) -> DriveResult<HistoryPage> {
         let call = Call::for_path(self, Method::GET, "history", path);
         call.with_page(page).with_read_options(options).receive_json().await
+    }
+
+    async fn query_names(
+        &self,
+        path: &DrivePath,
+        pattern: NamePattern,
+        page: PageRequest,
+        options: ReadOptions,
+    ) -> DriveResult<SearchResult> {
+        let call =
+            Call::for_path(self, Method::GET, "trees", path).with_query(&SearchQuery { pattern: pattern.into() });
+        call.with_query(&WalkQuery { walk: Some(false) })
+            .with_page(page)
+            .with_read_options(options)
+            .receive_json()
+            .await
+    }
+
+    async fn query_changes(
+        &self,
+        path: &DrivePath,
+        filter: ChangeFilter,
+        limit: usize,
+        options: ReadOptions,
+    ) -> DriveResult<ChangeList> {
+        let since =
+            filter.since_ns.map(|time_ns| (Timestamp::UNIX_EPOCH + SignedDuration::from_nanos(time_ns)).to_string());
+        let page = PageRequest { cursor: filter.cursor.map(|cursor| cursor.to_string()), limit: Some(limit) };
+        let call = Call::for_path(self, Method::GET, "changes", path)
+            .with_query(&ChangeQuery { member: filter.member, since });
+        call.with_query(&WalkQuery { walk: Some(false) })
+            .with_page(page)
+            .with_read_options(options)
+            .receive_json()
+            .await
+    }
+
+    async fn get_usage(&self, path: &DrivePath, timeout: Duration) -> DriveResult<TreeUsage> {
+        Call::for_path(self, Method::GET, "usage", path).with_timeout(timeout).receive_json().await
     }
 
     async fn locate_file(&self, file_id: FileId, timeout: Duration) -> DriveResult<DrivePath> {

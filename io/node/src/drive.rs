@@ -7,9 +7,9 @@ use std::time::Duration;
 use async_trait::async_trait;
 use meshdrive_core::ids::FileKey;
 use meshdrive_core::interface::{
-    Body, DirectoryPage, Drive, DriveError, DriveResult, DriveSpace, DriveStream, FileId, FileReader, FileSetPart,
-    HistoryPage, LeaseGrant, LeaseHolder, MoveRequest, PageRequest, PinStatus, ReadOptions, TreeMark, VersionInfo,
-    VersionRef, VersionStatus, WriteMode, WriteOptions,
+    Body, ChangeFilter, ChangeList, DirectoryPage, Drive, DriveError, DriveResult, DriveSpace, DriveStream, FileId,
+    FileReader, FileSetPart, HistoryPage, LeaseGrant, LeaseHolder, MoveRequest, NamePattern, PageRequest, PinStatus,
+    ReadOptions, SearchResult, TreeMark, TreeUsage, VersionInfo, VersionRef, VersionStatus, WriteMode, WriteOptions,
 };
 use meshdrive_core::path::DrivePath;
 
@@ -97,6 +97,30 @@ impl Drive for Node {
         options: ReadOptions,
     ) -> DriveResult<HistoryPage> {
         self.explain_result(self.services.list_history(path, page, options).await, READ_OUTCOME)
+    }
+
+    async fn query_names(
+        &self,
+        path: &DrivePath,
+        pattern: NamePattern,
+        page: PageRequest,
+        options: ReadOptions,
+    ) -> DriveResult<SearchResult> {
+        self.explain_result(self.services.query_names(path, pattern, page, options).await, READ_OUTCOME)
+    }
+
+    async fn query_changes(
+        &self,
+        path: &DrivePath,
+        filter: ChangeFilter,
+        limit: usize,
+        options: ReadOptions,
+    ) -> DriveResult<ChangeList> {
+        self.explain_result(self.services.query_changes(path, filter, limit, options).await, READ_OUTCOME)
+    }
+
+    async fn get_usage(&self, path: &DrivePath, timeout: Duration) -> DriveResult<TreeUsage> {
+        self.explain_result(self.services.get_usage(path, timeout).await, READ_OUTCOME)
     }
 
     async fn locate_file(&self, file_id: FileId, timeout: Duration) -> DriveResult<DrivePath> {

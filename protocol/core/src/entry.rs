@@ -192,6 +192,9 @@ pub struct Manifest {
     /// The content ID of the version whose bytes a purge has saved again. Otherwise the root object gives the ID.
     #[serde(skip)]
     pub content_id: Option<ContentId>,
+    /// The bytes of the previous version that an append, a patch or an edit has left as they were.
+    #[serde(skip)]
+    pub kept_bytes: u64,
 }
 
 /// An optional field of a [`Manifest`]. The list of those that are present is sealed after the other fields.
@@ -205,6 +208,7 @@ enum OptionalField {
     Conflict(Box<Conflict>),
     Lineage(Lineage),
     ContentId(ContentId),
+    KeptBytes(u64),
 }
 
 /// A [`Manifest`] encrypted under one version of the drive key, and bound to its file key and version.
@@ -240,6 +244,7 @@ impl Manifest {
             self.conflict.clone().map(OptionalField::Conflict),
             (self.lineage != Lineage::default()).then(|| OptionalField::Lineage(self.lineage.clone())),
             self.content_id.map(OptionalField::ContentId),
+            (self.kept_bytes > 0).then_some(OptionalField::KeptBytes(self.kept_bytes)),
         ];
         let mut bytes = encode(&Vec::from_iter(fields.into_iter().flatten()));
         bytes.extend((bytes.len() == size_of::<RequestFingerprint>()).then_some(0));
@@ -260,6 +265,7 @@ impl Manifest {
                 OptionalField::Conflict(conflict) => self.conflict = Some(conflict),
                 OptionalField::Lineage(lineage) => self.lineage = lineage,
                 OptionalField::ContentId(content_id) => self.content_id = Some(content_id),
+                OptionalField::KeptBytes(kept_bytes) => self.kept_bytes = kept_bytes,
             }
         }
         Ok(self)

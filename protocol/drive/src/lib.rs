@@ -22,7 +22,7 @@ use meshdrive_core::content::Availability;
 use meshdrive_core::environment::Environment;
 use meshdrive_core::liveness::Liveness;
 use meshdrive_metadata::gossip::{MetadataReader, ServerLiveness};
-use meshdrive_metadata::namespace::Namespace;
+use meshdrive_metadata::namespace::{Catalog, Namespace};
 use meshdrive_roster::RosterStore;
 use meshdrive_store::ChunkStore;
 
@@ -46,6 +46,7 @@ pub struct Services {
     pub repair: Arc<Repair>,
     pub membership: Arc<Membership>,
     pub namespace: Arc<Namespace>,
+    pub catalog: Arc<Catalog>,
     pub pins: Arc<Pins>,
     pub saver: Arc<FileSaver>,
     pub resaver: Arc<Resaver>,
@@ -141,6 +142,7 @@ impl Services {
             metadata_reader,
             repair,
             membership,
+            catalog: Catalog::start(namespace.clone()),
             namespace,
             pins,
             saver,

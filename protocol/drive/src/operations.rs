@@ -7,9 +7,10 @@ use async_trait::async_trait;
 use futures::{StreamExt, TryStreamExt};
 use meshdrive_core::ids::FileKey;
 use meshdrive_core::interface::{
-    Body, DirectoryPage, Drive, DriveError, DriveResult, DriveSpace, DriveStream, FileId, FileReader, FileSetPart,
-    HistoryPage, LeaseGrant, LeaseHolder, MoveRequest, PageRequest, PinStatus, ReadOptions, TreeMark, VersionInfo,
-    VersionRef, VersionStatus, WriteMode, WriteOptions,
+    Body, ChangeFilter, ChangeList, Consistency, DirectoryPage, Drive, DriveError, DriveResult, DriveSpace,
+    DriveStream, FileId, FileReader, FileSetPart, HistoryPage, LeaseGrant, LeaseHolder, MoveRequest, NamePattern,
+    PageRequest, PinStatus, ReadOptions, SearchResult, TreeMark, TreeUsage, VersionInfo, VersionRef, VersionStatus,
+    WriteMode, WriteOptions,
 };
 use meshdrive_core::path::DrivePath;
 use meshdrive_metadata::namespace::BaseRule;
@@ -28,6 +29,15 @@ impl Services {
         self.pins.record_reply(path, &result);
         self.finish_reply(result).await
     }
+}
+
+/// A catalog has only the newest state of the drive.
+fn check_catalog_options(options: ReadOptions) -> DriveResult<()> {
+    if options.consistency == Consistency::Offline || options.at.is_some() || options.prefer_pinned {
+        let detail = "a catalog answers no request with at, prefer_pinned or the consistency offline";
+        return Err(DriveError::InvalidRequest(detail.to_owned()));
+    }
+    Ok(())
 }
 
 #[async_trait]
@@ -134,6 +144,38 @@ impl Drive for Services {
         let result = self.namespace.list_history(path, &page, options.into(), policy).await;
         self.pins.record_read(path, options, &result, |history| &history.versions);
         self.finish_reply(result).await
+    }
+
+    async fn query_names(
+        &self,
+        path: &DrivePath,
+        pattern: NamePattern,
+        page: PageRequest,
+        options: ReadOptions,
+    ) -> DriveResult<SearchResult> {
+        check_catalog_options(options)?;
+        let result = self.catalog.search_names(path, (pattern, options.deleted), &page, options.timeout).await?;
+        result.entries.iter().for_each(|listed| _ = self.pins.record_observation(&listed.path));
+        self.finish_reply(Ok(result)).await
+    }
+
+    async fn query_changes(
+        &self,
+        path: &DrivePath,
+        filter: ChangeFilter,
+        limit: usize,
+        options: ReadOptions,
+    ) -> DriveResult<ChangeList> {
+        check_catalog_options(options)?;
+        let changes = self.catalog.list_changes(path, filter, limit, options.timeout).await?;
+        changes.versions.iter().for_each(|version| _ = self.pins.record_observation(&version.path));
+        self.finish_reply(Ok(changes)).await
+    }
+
+    async fn get_usage(&self, path: &DrivePath, timeout: Duration) -> DriveResult<TreeUsage> {
+        let usage = self.catalog.get_usage(path, timeout).await;
+        self.pins.record_reply(path, &usage);
+        self.finish_reply(usage).await
     }
 
     async fn locate_file(&self, file_id: FileId, timeout: Duration) -> DriveResult<DrivePath> {

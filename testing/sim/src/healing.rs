@@ -13,6 +13,7 @@ use meshdrive_metadata::gossip::ReadPolicy;
 use meshdrive_roster::ACCEPTOR_COUNT;
 use meshdrive_simenv::World;
 
+use crate::catalogs::check_catalogs;
 use crate::checker::{CheckResult, Rule, Violation};
 use crate::cluster::Cluster;
 use crate::plan::MIN_SERVER_COUNT;
@@ -46,6 +47,7 @@ pub async fn verify_recovery(cluster: &Arc<Cluster>, operations: impl Future) ->
     verify_content(cluster, &roster).await?;
     let peer = generate_writer(cluster, &roster);
     wait_until(cluster, async || check_replica_status(cluster, peer).await).await?;
+    wait_until(cluster, async || check_catalogs(cluster).await).await?;
     let client = create_client(cluster, generate_writer(cluster, &roster));
     let victims = generate_spare_servers(cluster, &roster, client.peer);
     verify_save_after_crashes(&client, &victims).await

@@ -6,6 +6,7 @@
 //! result throughout.
 
 mod availability;
+mod catalogs;
 mod checker;
 mod cluster;
 mod faults;

@@ -1,6 +1,7 @@
 //! Scripted schedules for races that random schedules meet too rarely.
 
 mod backups;
+mod catalogs;
 mod cold_start;
 mod content;
 mod contention;

@@ -1,13 +1,12 @@
 //! Lists the versions that were saved below a directory.
 
 use std::cmp::Reverse;
-use std::fmt;
-use std::str::FromStr;
 
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt, future};
 use meshdrive_core::interface::{
-    Drive, DriveError, DriveResult, FileId, FileKind, MoveTracing, PageRequest, ReadOptions, VersionInfo,
+    ChangeCursor, ChangeFilter, Drive, DriveError, DriveResult, FileId, FileKind, MoveTracing, PageRequest,
+    ReadOptions, VersionInfo,
 };
 use meshdrive_core::path::DrivePath;
 
@@ -16,67 +15,6 @@ use crate::trees::list_tree;
 const MAX_CONCURRENT_HISTORIES: usize = 128;
 /// A reader often needs only the first few versions of a history.
 const FIRST_PAGE_LENGTH: usize = 16;
-
-/// Selects versions.
-#[derive(Clone, Debug, Default)]
-pub struct ChangeFilter {
-    /// The member who saved them, in any letter case.
-    pub member: Option<String>,
-    /// The earliest time of a save, in nanoseconds since 1970.
-    pub since_ns: Option<i64>,
-    /// Selects only the changes that follow this one in a list.
-    pub cursor: Option<ChangeCursor>,
-}
-
-/// The position of a version in a list of changes, which is ordered by descending positions.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct ChangeCursor {
-    saved_ns: i64,
-    /// The parts of a file set have one time.
-    file_id: FileId,
-    version: u64,
-}
-
-impl From<&VersionInfo> for ChangeCursor {
-    fn from(&VersionInfo { saved_ns, file_id, version, .. }: &VersionInfo) -> Self {
-        Self { saved_ns, file_id, version }
-    }
-}
-
-impl fmt::Display for ChangeCursor {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{}_{}_{}", self.saved_ns, self.file_id, self.version)
-    }
-}
-
-impl FromStr for ChangeCursor {
-    type Err = DriveError;
-
-    fn from_str(text: &str) -> DriveResult<Self> {
-        let parse_fields = || {
-            let [saved_ns, file_id, version] = Vec::from_iter(text.split('_'))[..] else { return None };
-            Some(Self {
-                saved_ns: saved_ns.parse().ok()?,
-                file_id: file_id.parse().ok()?,
-                version: version.parse().ok()?,
-            })
-        };
-        parse_fields().ok_or_else(|| DriveError::InvalidRequest(format!("cursor {text:?} is not from an earlier page")))
-    }
-}
-
-impl ChangeFilter {
-    /// Returns whether this filter selects `info`.
-    pub fn matches_version(&self, info: &VersionInfo) -> bool {
-        self.is_recent(info.saved_ns)
-            && self.cursor.is_none_or(|cursor| ChangeCursor::from(info) < cursor)
-            && self.member.as_ref().is_none_or(|member| member.to_lowercase() == info.member.to_lowercase())
-    }
-
-    fn is_recent(&self, saved_ns: i64) -> bool {
-        self.since_ns.is_none_or(|since_ns| saved_ns >= since_ns)
-    }
-}
 
 /// Streams every page of the history of `path`.
 pub fn stream_history(
@@ -95,7 +33,9 @@ pub fn stream_history(
 }
 
 /// Returns the newest `limit` versions below `root` that match `filter`, newest first. A move within `root` is one item.
-pub async fn list_changes(
+///
+/// It reads every directory and history of the tree through `drive`, for where [`Drive::query_changes`] fails.
+pub async fn walk_changes(
     drive: &dyn Drive,
     root: &DrivePath,
     filter: &ChangeFilter,

@@ -16,15 +16,17 @@ mod steps;
 mod undeletions;
 mod walk;
 
+pub use meshdrive_core::interface::TreeEntry;
+
 pub use self::baseline::Baseline;
-pub use self::changes::{ChangeCursor, ChangeFilter, list_changes, stream_history};
+pub use self::changes::{stream_history, walk_changes};
 pub use self::comparison::hash_content;
 pub use self::conflicts::{OpenConflict, list_conflicts};
 pub use self::marks::TreeMarks;
 pub use self::plans::{TreeAction, TreeChange, TreePlan};
 pub use self::restores::{plan_deletion, plan_restore};
-pub use self::search::{NamePattern, search_tree};
+pub use self::search::{search_tree, walk_names};
 pub use self::snapshots::list_snapshot;
 pub use self::steps::{TreeStep, build_expired_error};
 pub use self::undeletions::{find_deletion_start, plan_rest_of_undeletion, plan_undeletion, restore_ancestors};
-pub use self::walk::{ListingError, TreeEntry, check_single_tree, list_tree};
+pub use self::walk::{ListingError, check_single_tree, list_tree};

@@ -10,7 +10,7 @@ use meshdrive_core::interface::{DirectoryEntry, Drive, DriveError, FileKind, Rea
 use meshdrive_core::path::DrivePath;
 
 use super::restores::convert_version;
-use super::walk::{ListingError, TreeEntry, list_tree};
+use super::{ListingError, TreeEntry, list_tree};
 
 /// If the tree still changes after this many listings, the writers' clocks differ, and each peer gets its own time.
 const LISTINGS_BEFORE_PEER_TIMES: usize = 4;

@@ -4,37 +4,13 @@ use std::collections::HashMap;
 
 use futures::stream::{self, FuturesUnordered};
 use futures::{Stream, StreamExt};
-use meshdrive_core::interface::{DirectoryEntry, Drive, DriveError, DriveResult, FileKind, ReadOptions, VersionInfo};
+use meshdrive_core::interface::{Drive, DriveError, DriveResult, FileKind, ReadOptions, TreeEntry, VersionInfo};
 use meshdrive_core::path::DrivePath;
-use serde::Serialize;
-use utoipa::ToSchema;
 
 use crate::pager::list_all_entries;
 
 /// A listing may take a round trip to a quorum.
 const MAX_CONCURRENT_VISITS: usize = 32;
-
-/// A directory entry with its full path.
-#[derive(Serialize, ToSchema)]
-pub struct TreeEntry {
-    /// The path from the drive's root.
-    pub path: DrivePath,
-    /// The entry.
-    #[serde(flatten)]
-    pub entry: DirectoryEntry,
-}
-
-impl TreeEntry {
-    /// Fails unless this is an entry of the directory `parent_id`. A listing by path returns those of another directory
-    /// if a move has replaced it.
-    pub fn check_parent(&self, parent_id: &str) -> DriveResult<()> {
-        if self.entry.file_id.get_directory().to_string() == parent_id {
-            return Ok(());
-        }
-        let (parent, _) = self.path.split_last().unwrap_or_default();
-        Err(DriveError::PathConflict(format!("another directory replaced /{parent} while its tree was listed")))
-    }
-}
 
 /// Fails if a move has replaced `root`, or a directory below it, while its `members` were listed.
 pub fn check_single_tree<'a>(root: &VersionInfo, members: impl IntoIterator<Item = &'a TreeEntry>) -> DriveResult<()> {

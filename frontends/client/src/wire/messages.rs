@@ -91,6 +91,32 @@ pub struct PageQuery {
     pub limit: Option<usize>,
 }
 
+/// Selects names.
+#[derive(Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct SearchQuery {
+    /// Text that a name contains, or a shell pattern for the whole name, in any letter case.
+    pub pattern: String,
+}
+
+/// Selects changes.
+#[derive(Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct ChangeQuery {
+    /// Lists only the changes of this member.
+    pub member: Option<String>,
+    /// Lists only the changes from this RFC 3339 time on.
+    pub since: Option<String>,
+}
+
+/// Selects what a query of a tree does without a catalog.
+#[derive(Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct WalkQuery {
+    /// Whether this peer lists and stores every directory of the tree if no server's catalog answers. Default: true.
+    pub walk: Option<bool>,
+}
+
 /// The position of a patch.
 #[derive(Serialize, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]

@@ -4,7 +4,7 @@ use axum::extract::Query;
 use axum::http::{Method, Uri};
 
 /// Any method is permitted at and below these paths.
-const FILE_ROUTES: [&str; 20] = [
+const FILE_ROUTES: [&str; 21] = [
     "/dav",
     meshdrive_client::POSSESSION_ROUTE,
     "/web",
@@ -24,6 +24,7 @@ const FILE_ROUTES: [&str; 20] = [
     "/v1/moves",
     "/v1/restores",
     "/v1/trees",
+    "/v1/usage",
     "/v1/version-status",
 ];
 /// Only `GET` and `HEAD` are permitted. The page, the command line and a monitor need them.

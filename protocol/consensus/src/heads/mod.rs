@@ -3,6 +3,7 @@
 //! The acceptor and gossip share one [`HeadStore`], because adopting a higher head of the same epoch is always safe.
 //! [`HeadStore::pull_shards`] copies another peer's newer heads at a cost that follows the difference.
 
+mod change_queue;
 mod epochs;
 mod index;
 mod provenance;
@@ -16,6 +17,7 @@ use meshdrive_core::ids::{PeerId, ShardId};
 use meshdrive_core::record::LogId;
 use meshdrive_roster::RosterError;
 
+pub use self::change_queue::{QUEUED_CHANGES, QueuedChange, QueuedLog};
 pub use self::epochs::Voucher;
 pub use self::index::Fingerprint;
 pub(crate) use self::provenance::list_active_acceptors;

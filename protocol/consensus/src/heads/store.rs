@@ -16,6 +16,7 @@ use meshdrive_roster::RosterStore;
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::Mutex as AsyncMutex;
 
+use crate::heads::change_queue::ChangeQueue;
 use crate::heads::epochs::{StateEpoch, load_state_epochs};
 use crate::heads::index::{Fingerprint, HeadId, LogRange, STORED_INDEX};
 use crate::heads::provenance::is_credible;
@@ -23,7 +24,7 @@ use crate::heads::undone::RewindHook;
 use crate::heads::{HeadError, UndoHook, UndoObserver, Voucher};
 
 /// Maps a file key to its head.
-const FILE_HEADS: Table = Table(20);
+pub(super) const FILE_HEADS: Table = Table(20);
 /// Maps a shard to the head of its control log.
 const CONTROL_HEADS: Table = Table(23);
 /// Maps a directory ID and a file key to that file key, if its head names the ID.
@@ -89,6 +90,7 @@ pub struct HeadStore {
     pub(super) undo_observers: RwLock<Vec<UndoObserver>>,
     /// Notified when a shard enters an epoch, and when it is verified.
     pub(super) epoch_changes: Event,
+    pub(super) change_queue: ChangeQueue,
 }
 
 impl HeadStore {
@@ -101,6 +103,7 @@ impl HeadStore {
         let current_roster = roster.get_roster();
         let shard_fingerprints = current_roster.iterate_file_shards().map(load_fingerprint).collect();
         let store = Arc::new(Self {
+            change_queue: ChangeQueue::load(&*environment.database),
             state_epochs: load_state_epochs(&environment, &roster),
             environment,
             roster,
@@ -275,6 +278,7 @@ impl HeadStore {
         let (database, Some((table, key))) = (&*self.environment.database, locate_head(log)) else { return };
         STORED_INDEX.update_head(database, self.roster.get_roster().get_log_shard(log), log, ids, &mut batch);
         fingerprint.replace_head(log, ids.0, ids.1);
+        self.queue_write(write, &mut batch);
         if let LogId::File(file_key) = log {
             let encode_key = |directory: DirectoryId| [&directory.0[..], &key].concat();
             for directory in old_head.into_iter().flat_map(|head| iterate_directory_ids(head)) {

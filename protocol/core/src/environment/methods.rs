@@ -72,6 +72,9 @@ declare_methods! {
     102 OFFER_ROSTER: Guests,
     103 LOCATE_FORK: Members,
 
+    // metadata::namespace
+    180 QUERY_CATALOG: Members,
+
     // consensus::heads
     200 COMPARE_RANGES: Servers,
     201 FETCH_HEADS: Servers,

@@ -10,9 +10,9 @@ use futures::stream::BoxStream;
 
 use crate::ids::FileKey;
 use crate::interface::{
-    Body, Consistency, DirectoryPage, DriveError, DriveResult, DriveSpace, FileId, FileSetPart, HistoryPage,
-    LeaseGrant, LeaseHolder, MoveRequest, PageRequest, PinStatus, ReadOptions, TreeMark, VersionInfo, VersionRef,
-    VersionStatus, WriteMode, WriteOptions,
+    Body, ChangeFilter, ChangeList, Consistency, DirectoryPage, DriveError, DriveResult, DriveSpace, FileId,
+    FileSetPart, HistoryPage, LeaseGrant, LeaseHolder, MoveRequest, NamePattern, PageRequest, PinStatus, ReadOptions,
+    SearchResult, TreeMark, TreeUsage, VersionInfo, VersionRef, VersionStatus, WriteMode, WriteOptions,
 };
 use crate::path::DrivePath;
 
@@ -107,6 +107,30 @@ pub trait Drive: Send + Sync {
     /// Returns one page of the versions of `path`, by default oldest first.
     async fn list_history(&self, path: &DrivePath, page: PageRequest, options: ReadOptions)
     -> DriveResult<HistoryPage>;
+
+    /// Returns one page of the entries below the directory `path` that match `pattern`, from a server's catalog.
+    ///
+    /// It fails if no catalog answers, and for a read that is `offline`, of the past or of pinned versions.
+    async fn query_names(
+        &self,
+        path: &DrivePath,
+        pattern: NamePattern,
+        page: PageRequest,
+        options: ReadOptions,
+    ) -> DriveResult<SearchResult>;
+
+    /// Returns the newest `limit` versions below the directory `path` that match `filter`. It fails as
+    /// [`Self::query_names`] does.
+    async fn query_changes(
+        &self,
+        path: &DrivePath,
+        filter: ChangeFilter,
+        limit: usize,
+        options: ReadOptions,
+    ) -> DriveResult<ChangeList>;
+
+    /// Returns the totals of the file or tree at `path`, from a server's catalog.
+    async fn get_usage(&self, path: &DrivePath, timeout: Duration) -> DriveResult<TreeUsage>;
 
     /// Asks a quorum for the path that the directory of `file_id` has now. That file need not have a version.
     async fn locate_file(&self, file_id: FileId, timeout: Duration) -> DriveResult<DrivePath>;

@@ -10,6 +10,7 @@ mod replies;
 mod requests;
 mod settings;
 mod syncs;
+mod trees;
 mod undone;
 mod version_ids;
 
@@ -21,5 +22,6 @@ pub use self::replies::*;
 pub use self::requests::*;
 pub use self::settings::*;
 pub use self::syncs::*;
+pub use self::trees::*;
 pub use self::undone::*;
 pub use self::version_ids::*;

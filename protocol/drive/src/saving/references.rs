@@ -45,7 +45,7 @@ impl DeltaReference {
     fn from_version(version: &FileVersion) -> Option<Self> {
         let FileVersion { file_key, entry, manifest, .. } = version;
         let (content, content_key) = (entry.content.clone(), manifest.content_key.clone());
-        let prepared = PreparedContent { size: manifest.size, content, content_key, receipts: Vec::new() };
+        let prepared = PreparedContent { size: manifest.size, content, content_key, ..Default::default() };
         Self::from_prepared(*file_key, prepared, entry.manifest.key_version)
     }
 

@@ -171,6 +171,12 @@ impl StagedContent {
         Body { stream: chunks.flat_map(read_chunk).boxed(), length }
     }
 
+    /// All bytes of `content` that are not from the body are from its base.
+    fn add_kept_bytes(&self, content: PreparedContent) -> PreparedContent {
+        let body_length = self.state.lock().body.chunks.iter().map(|chunk| chunk.size).sum();
+        PreparedContent { kept_bytes: content.size.saturating_sub(body_length), ..content }
+    }
+
     /// Records that no later attempt continues this upload.
     pub(super) fn finish_upload(&self) {
         self.state.lock().body.resumption.iter().for_each(Resumption::finish);
@@ -261,10 +267,11 @@ impl ContentBuilder for StagedContent {
             };
             if let Some(prepared) = voter_content.await.ok().filter(|prepared| !has_failed && names_voters(prepared)) {
                 self.state.lock().first_key_version.get_or_insert(key_version);
-                return Ok(prepared);
+                return Ok(self.add_kept_bytes(prepared));
             }
         }
-        self.build_content(base, key_version, head_slot).await
+        let content = self.build_content(base, key_version, head_slot).await?;
+        Ok(self.add_kept_bytes(content))
     }
 
     fn wait_for_receipts(&self) -> BoxFuture<'static, Option<Content>> {
@@ -332,7 +339,7 @@ async fn build_content(
         && let Some(content) = upload.name_voters(tree, delta_base).await
     {
         let (content, content_key) = (Some(content), Some(tree.key.clone()));
-        _ = voter_content.send(PreparedContent { size, content, content_key, receipts: Vec::new() });
+        _ = voter_content.send(PreparedContent { size, content, content_key, ..Default::default() });
     }
     collect_receipts(upload, tree, reused_content.or(reference)).await
 }

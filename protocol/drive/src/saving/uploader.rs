@@ -168,7 +168,13 @@ pub(crate) async fn collect_receipts(
 ) -> DriveResult<PreparedContent> {
     let Some(tree) = tree else { return Ok(PreparedContent::default()) };
     let (content, receipts) = upload.collect_receipts(&tree, base).await.map_err(convert_content_error)?;
-    Ok(PreparedContent { size: tree.size, content: Some(content), content_key: Some(tree.key), receipts })
+    Ok(PreparedContent {
+        size: tree.size,
+        content: Some(content),
+        content_key: Some(tree.key),
+        receipts,
+        kept_bytes: 0,
+    })
 }
 
 /// Reads the objects that an upload in progress keeps on this peer.

@@ -244,6 +244,7 @@ impl MetadataReader {
         let covered =
             self.source.refresh_page(range.directory, range.after, limit.clamp(1, MAX_PAGE_LENGTH), read).await?;
         context.check_epoch(context.get_shard(range.directory), read).await?;
+        self.reach_floors(range.directory, covered.end, read).await?;
         Ok((NameRange { end: covered.end, ..range }, covered.coverage))
     }
 

@@ -231,7 +231,10 @@ impl MetadataReader {
             // Only a missing head needs coverage to be an answer.
             Err(error) if !read.is_offline() || heads.get_slot(log) == 0 => Err(error),
             // The servers' reply may have revealed a new epoch.
-            _ => self.context.check_epoch(shard, read).await.map(|()| self.source.get_coverage(file_key)),
+            _ => {
+                self.context.check_epoch(shard, read).await?;
+                self.reach_floor(file_key, read).await.map(|()| self.source.get_coverage(file_key))
+            }
         }
     }
 

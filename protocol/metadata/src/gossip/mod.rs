@@ -8,6 +8,8 @@
 mod change_feed;
 mod context;
 mod dissemination;
+mod drive_queries;
+mod floors;
 mod founding;
 mod hedging;
 mod laptop;
@@ -32,6 +34,7 @@ pub use self::listing::{ListedEntry, ListingCursor};
 pub use self::liveness::ServerLiveness;
 pub use self::metadata_reader::MetadataReader;
 pub use self::policy::{ReadError, ReadPolicy, Visibility};
+pub(crate) use self::view::ChangedLog;
 
 /// The name in the version of a directory's move log that marks it as replaced. The other versions have an empty name.
 pub(crate) const REPLACEMENT_MARKER_NAME: &str = "replaced";

@@ -187,6 +187,8 @@ impl BatchBuilder<'_> {
             return Err(DriveError::Unavailable("a directory above the file was moved".to_owned()));
         }
         for (content, &index) in contents.into_iter().zip(&indexes) {
+            let kept_bytes = content.size.saturating_sub(self.origins[index].body.length);
+            let content = PreparedContent { kept_bytes, ..content };
             let new_version = NewVersion { content, ..self.namespace.draft_version(&state, EntryKind::File, "") };
             let AppendOrigin { author, request_id, body, .. } = self.origins[index];
             let fingerprint = Operation::Append(body).compute_fingerprint();

@@ -107,7 +107,7 @@ impl Namespace {
     }
 
     /// Describes `version` of the log at `location`, oldest first with the versions to which its move leads.
-    async fn trace_version(
+    pub(crate) async fn trace_version(
         &self,
         location: &Location,
         version: FileVersion,
@@ -187,7 +187,11 @@ impl Namespace {
     }
 
     /// Returns the other version of the move that added `version`, if a move did.
-    async fn find_counterpart(&self, version: &FileVersion, timeout: Duration) -> DriveResult<Option<FileVersion>> {
+    pub(crate) async fn find_counterpart(
+        &self,
+        version: &FileVersion,
+        timeout: Duration,
+    ) -> DriveResult<Option<FileVersion>> {
         let Some(other) = self.find_possible_counterpart(version, timeout).await? else { return Ok(None) };
         let (tombstone, copy) = match (version.is_tombstone(), other.is_tombstone()) {
             (true, false) => (version, &other),

@@ -5,6 +5,7 @@
 
 mod acknowledgements;
 mod append_batches;
+mod catalog;
 mod commits;
 mod confirmed_paths;
 mod content;
@@ -44,6 +45,7 @@ use meshdrive_core::environment::Environment;
 use meshdrive_roster::RosterStore;
 
 pub use self::append_batches::{AppendBuilder, AppendOrigin, SavedAppends};
+pub use self::catalog::Catalog;
 pub use self::commits::{WriteCommit, WriteStep};
 pub use self::confirmed_paths::PathLink;
 pub use self::content::{ContentBuilder, ContentCopier, VersionRetainer};

@@ -30,6 +30,8 @@ pub struct PreparedContent {
     pub content_key: Option<SecretKey>,
     /// One signature for each holder, in order.
     pub receipts: Vec<Signature>,
+    /// See [`Manifest::kept_bytes`].
+    pub kept_bytes: u64,
 }
 
 impl PreparedContent {
@@ -238,6 +240,7 @@ impl Namespace {
             lineage: lineage.with_unread_version(unread_base.map_or(0, |base| base.entry.version)),
             replaced_author: state.get_content_author().filter(|_| new_version.shows_replaced_author(state)),
             size: new_version.content.size,
+            kept_bytes: new_version.content.kept_bytes,
             content_key: new_version.content.content_key.clone(),
             saved_ns: new_version.saved_ns.unwrap_or_else(|| self.environment.runtime.get_wall_time_ns()),
             request_fingerprint,

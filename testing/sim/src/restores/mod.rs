@@ -15,8 +15,10 @@ use futures::future::join;
 use meshdrive_simenv::World;
 
 pub use self::history::HistoryChecker;
+use crate::catalogs::check_catalogs;
 use crate::checker::CheckResult;
 use crate::cluster::Cluster;
+use crate::healing::wait_until;
 use crate::plan::{CACHE_SIZES, CHUNK_SIZE, Plan, SHORT_REPAIR_DELAY_SECONDS, Topology};
 use crate::profile::{LONG_RETENTION_SECONDS, PROFILES};
 use crate::random::Distributions;
@@ -54,5 +56,6 @@ pub fn generate_plan(world: &World) -> Plan {
 /// Runs clients and faults, and then checks that the drive converges on one history.
 pub async fn run_phases(cluster: &Arc<Cluster>, history: &Arc<HistoryChecker>) -> CheckResult {
     join(clients::run_clients(cluster, history), faults::inject_faults(cluster, history)).await;
-    clients::verify_convergence(cluster, history).await
+    clients::verify_convergence(cluster, history).await?;
+    wait_until(cluster, async || check_catalogs(cluster).await).await
 }

@@ -24,7 +24,12 @@ fn forge_content(cluster: &Cluster, file_key: FileKey, peers: [PeerId; 3]) -> Pr
     let sign_receipt =
         |holder: &Holder| FakeSigner::new(holder.peer).sign(&holder.compute_receipt_digest(drive_id, file_key, root));
     let receipts = holders.iter().map(sign_receipt).collect();
-    PreparedContent { size: 1, content: Some(Content { root, holders: holders.into() }), content_key: None, receipts }
+    PreparedContent {
+        size: 1,
+        content: Some(Content { root, holders: holders.into() }),
+        receipts,
+        ..Default::default()
+    }
 }
 
 struct FixedContent(PreparedContent);

@@ -10,7 +10,7 @@ use meshdrive_core::path::DrivePath;
 use serde::Serialize;
 use utoipa::ToSchema;
 
-use super::trees::select_limit;
+use super::tree_queries::select_limit;
 use crate::api::Backend;
 use crate::api::error::ApiResult;
 use crate::api::extract::{ListingOptions, Parsed};

@@ -12,6 +12,7 @@ mod reads;
 mod relays;
 mod settings;
 mod syncs;
+mod tree_queries;
 mod tree_requests;
 mod trees;
 mod undone;
@@ -53,9 +54,10 @@ pub(crate) fn list_routes() -> Vec<UtoipaMethodRouter<Backend>> {
         routes!(writes::write_file_set),
         routes!(writes::move_entry),
         routes!(directories::list_directory, directories::create_directory, directories::remove_directory),
-        routes!(trees::search_tree, trees::restore_tree, trees::delete_tree),
+        routes!(tree_queries::search_tree, trees::restore_tree, trees::delete_tree),
         routes!(trees::mark_directory),
-        routes!(trees::list_changes),
+        routes!(tree_queries::list_changes),
+        routes!(tree_queries::get_usage),
         routes!(trees::get_deletion_start),
         routes!(conflicts::list_conflicts),
         routes!(leases::get_lease, leases::acquire_lease, leases::renew_lease, leases::release_lease),

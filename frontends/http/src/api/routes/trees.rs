@@ -1,18 +1,18 @@
-//! Searching, restoring and deleting whole trees, and listing their changes.
+//! Restoring and deleting whole trees.
 
 use std::time::Duration;
 
 use axum::Json;
 use axum::extract::State;
+use futures::StreamExt;
 use futures::future::{OptionFuture, join};
-use futures::{StreamExt, TryStreamExt};
 use jiff::Timestamp;
 use meshdrive_client::trees::{
-    Baseline, ChangeCursor, ChangeFilter, TreeAction, TreeChange, TreeEntry, TreeMarks, TreePlan, find_deletion_start,
-    plan_deletion, plan_rest_of_undeletion, plan_restore, plan_undeletion,
+    Baseline, TreeAction, TreeChange, TreeMarks, TreePlan, find_deletion_start, plan_deletion, plan_rest_of_undeletion,
+    plan_restore, plan_undeletion,
 };
-use meshdrive_client::wire::{MarkReply, ProblemDetails, ReadQuery};
-use meshdrive_core::interface::{Drive, DriveError, DriveResult, PageRequest, ReadOptions, VersionInfo, WriteOptions};
+use meshdrive_client::wire::{MarkReply, ProblemDetails};
+use meshdrive_core::interface::{Drive, DriveError, DriveResult, ReadOptions, WriteOptions};
 use meshdrive_core::path::DrivePath;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -21,28 +21,12 @@ use utoipa::{IntoParams, ToSchema};
 use super::tree_requests::{TreeOperation, TreeRequest};
 use crate::api::Backend;
 use crate::api::error::ApiResult;
-use crate::api::extract::{EntryPath, ListingOptions, Parameters, Parsed, parse_time};
+use crate::api::extract::{EntryPath, Parameters, Parsed};
 
 /// The most items of each list in a reply.
-const MAX_ITEM_COUNT: usize = 1000;
+pub(super) const MAX_ITEM_COUNT: usize = 1000;
 /// The writes that one request has in progress.
 const JOB_COUNT: usize = 256;
-
-#[derive(Deserialize, IntoParams)]
-#[into_params(parameter_in = Query)]
-pub struct SearchQuery {
-    /// Text that a name contains, or a shell pattern for the whole name, in any letter case.
-    pattern: String,
-}
-
-#[derive(Deserialize, IntoParams)]
-#[into_params(parameter_in = Query)]
-pub struct ChangeQuery {
-    /// Lists only the changes of this member.
-    member: Option<String>,
-    /// Lists only the changes from this RFC 3339 time on.
-    since: Option<String>,
-}
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -58,26 +42,6 @@ pub struct DryRunQuery {
 pub struct DeletionStart {
     /// An RFC 3339 time just before the first deletion. As `at`, it selects the tree with all its entries.
     before: String,
-}
-
-/// The entries that match a pattern.
-#[derive(Serialize, ToSchema)]
-pub struct SearchResult {
-    /// In no order.
-    entries: Vec<TreeEntry>,
-    /// Whether more than `limit` entries match.
-    truncated: bool,
-}
-
-/// The changes below a directory.
-#[derive(Serialize, ToSchema)]
-pub struct ChangeList {
-    /// Newest first.
-    versions: Vec<VersionInfo>,
-    /// Whether there are more than `limit` changes.
-    truncated: bool,
-    /// Selects the next page; null on the last one.
-    next_cursor: Option<String>,
 }
 
 /// The outcome of a restore or deletion of a tree.
@@ -108,56 +72,6 @@ pub struct TreeReport {
 pub struct TreeFailure {
     path: DrivePath,
     problem: ProblemDetails,
-}
-
-pub(super) fn select_limit(page: &PageRequest) -> usize {
-    page.limit.unwrap_or(MAX_ITEM_COUNT).min(MAX_ITEM_COUNT)
-}
-
-/// Find names below a directory
-#[utoipa::path(
-    get, path = "/v1/trees/{path}", tag = "directories",
-    params(("path" = String, Path), SearchQuery, ("limit" = Option<usize>, Query, nullable = false, minimum = 1, description = "The most items to return. A value above 1000 counts as 1000."), ReadQuery),
-    responses((status = OK, description = "The matching entries", body = SearchResult))
-)]
-pub async fn search_tree(
-    State(backend): State<Backend>,
-    Parsed(path): Parsed<DrivePath>,
-    Parameters(query): Parameters<SearchQuery>,
-    Parsed(page): Parsed<PageRequest>,
-    Parsed(ListingOptions(options)): Parsed<ListingOptions>,
-) -> ApiResult<Json<SearchResult>> {
-    let limit = select_limit(&page);
-    let matches = meshdrive_client::trees::search_tree(&*backend.drive, path, query.pattern.parse()?, options).boxed();
-    let mut entries: Vec<_> = matches.take(limit + 1).try_collect().await.map_err(DriveError::from)?;
-    let truncated = entries.len() > limit;
-    entries.truncate(limit);
-    Ok(Json(SearchResult { entries, truncated }))
-}
-
-/// List the changes below a directory
-#[utoipa::path(
-    get, path = "/v1/changes/{path}", tag = "directories",
-    params(("path" = String, Path), ChangeQuery, ("cursor" = Option<String>, Query, nullable = false, description = "The `next_cursor` of the previous page."), ("limit" = Option<usize>, Query, nullable = false, minimum = 1, description = "The most items to return. A value above 1000 counts as 1000."), ReadQuery),
-    responses((status = OK, description = "The newest changes", body = ChangeList))
-)]
-pub async fn list_changes(
-    State(backend): State<Backend>,
-    Parsed(path): Parsed<DrivePath>,
-    Parameters(ChangeQuery { member, since }): Parameters<ChangeQuery>,
-    Parsed(page): Parsed<PageRequest>,
-    Parsed(ListingOptions(options)): Parsed<ListingOptions>,
-) -> ApiResult<Json<ChangeList>> {
-    let since_ns = since.map(|text| parse_time("since", &text)).transpose()?;
-    let cursor = page.cursor.as_deref().filter(|cursor| !cursor.is_empty()).map(str::parse).transpose()?;
-    let filter = ChangeFilter { member, since_ns, cursor };
-    let limit = select_limit(&page);
-    let mut versions =
-        meshdrive_client::trees::list_changes(&*backend.drive, &path, &filter, limit + 1, options).await?;
-    let truncated = versions.len() > limit;
-    versions.truncate(limit);
-    let next_cursor = versions.last().filter(|_| truncated).map(|last| ChangeCursor::from(last).to_string());
-    Ok(Json(ChangeList { versions, truncated, next_cursor }))
 }
 
 /// Find the time before the deletion of a tree

@@ -58,7 +58,13 @@ impl Cluster {
             (holder, repair.environment.signer.sign(&digest))
         };
         let (holders, receipts) = servers.iter().map(collect_receipt).unzip();
-        PreparedContent { size: 1, content: Some(Content { root: content.root, holders }), content_key: None, receipts }
+        PreparedContent {
+            size: 1,
+            content: Some(Content { root: content.root, holders }),
+            content_key: None,
+            receipts,
+            kept_bytes: 0,
+        }
     }
 }
 

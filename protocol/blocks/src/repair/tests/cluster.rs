@@ -301,7 +301,7 @@ impl ContentBuilder for NewContent<'_> {
         let source = self.block_service.begin_download(file_key, local_content, Priority::Interactive, timeout);
         let tree = apply_edits(None, &[Edit { offset: 0, chunks }], size, &source, &upload).await.unwrap().unwrap();
         let (content, receipts) = upload.collect_receipts(&tree, None).await.unwrap();
-        Ok(PreparedContent { size, content: Some(content), content_key: None, receipts })
+        Ok(PreparedContent { size, content: Some(content), content_key: None, receipts, kept_bytes: 0 })
     }
 }
 

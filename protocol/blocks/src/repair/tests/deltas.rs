@@ -76,7 +76,7 @@ impl Drive {
                 writer.block_service.begin_download(file_key, local_content, Priority::Interactive, STEP_TIMEOUT);
             let tree = apply_edits(None, &[Edit { offset: 0, chunks }], size, &source, &upload).await.unwrap().unwrap();
             let (content, receipts) = upload.collect_receipts(&tree, None).await.unwrap();
-            PreparedContent { size, content: Some(content), content_key: Some(tree.key), receipts }
+            PreparedContent { size, content: Some(content), content_key: Some(tree.key), receipts, kept_bytes: 0 }
         });
         let content = cluster.commit_content("file", prepared);
         assert_eq!(content.holders.iter().any(|holder| holder.stripes != StripeSet::ALL), is_striped);
@@ -105,7 +105,7 @@ impl Drive {
             let tree = apply_edits(Some(&base_tree), &[edit], size, &source, &upload).await.unwrap().unwrap();
             let delta_content = upload.name_voters(&tree, Some(&content)).await.filter(Content::has_delta).unwrap();
             let content_key = Some(tree.key.clone());
-            let prepared = PreparedContent { size, content: Some(delta_content), content_key, receipts: Vec::new() };
+            let prepared = PreparedContent { size, content: Some(delta_content), content_key, ..Default::default() };
             let commit = async {
                 let mut commit = write.begin_commit(STEP_TIMEOUT, QueueWait::WhileProgressing).await.unwrap();
                 while let WriteStep::Build(state) = commit.prepare().await.unwrap() {

@@ -6,6 +6,7 @@
 
 mod closure;
 mod completion;
+mod cuts;
 mod intents;
 mod snapshots;
 
@@ -22,6 +23,7 @@ use serde::{Deserialize, Serialize};
 
 use self::closure::Closure;
 pub(crate) use self::completion::Selection;
+pub(crate) use self::cuts::ChangedLog;
 pub(crate) use self::intents::{Intents, get_highest_version, iterate_other_parts};
 use self::snapshots::Snapshots;
 pub(crate) use self::snapshots::{Snapshot, SnapshotEntry};

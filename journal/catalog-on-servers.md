@@ -1,0 +1,37 @@
+# A catalog on three servers
+
+## Problem
+
+`find` and `/v1/changes` listed every directory through the laptop, which stored each head for good. On fd01d72 a search of 100,000 files took 79 MB and 36 s of CPU time, and a list of its changes
+30 MB more. That extrapolates to 8 GB and an hour for 10 million. Nothing showed where the bytes were. Servers store no plaintext names, and a laptop's reads must not go backward.
+
+## Decisions
+
+Only the chosen options were built.
+
+| Question | Chosen | Rejected |
+| --- | --- | --- |
+| What a search reads | Encrypted pages of 192 names | The heads: 1.4 KB and a decryption for each name. Names in memory: about 600 MB for 10 million, against a server's 76 MB, and a scan at each start. |
+| Who keeps it | The 3 first servers of the shared ranking | Every server: each save would cost 120 servers 4 more rows, and each would read every history once. |
+| How it learns of a change | A row in the head's batch | An observer, which a crash separates from the head. A mark for the directory: a busy one would be read again at each update. |
+| Totals | A row for each subtree, deleted upward and computed again | Adding differences to the ancestors, which goes wrong for good after one missed move. Summing directories at each query, which follows the drive's size. |
+| Order of changes | One index for each directory, merged by the subtrees' ranges of times | One index for the drive: a quiet directory's page would scan all other saves. Heads by time: each page would read the histories of all later files again. |
+| Retained bytes | What a successor does not keep. An append or a patch states `kept_bytes` in its manifest. | The sum of all versions: 100 appends to 2 GB would show 200 GB. Stored objects: holders know no paths, and share objects between versions. |
+| An answer is not older than earlier reads | A quorum sync before each answer | Sending the laptop's recent heads, which needs a position for each server and a fallback anyway. |
+| Later reads are not older than the answer | A floor of 65 bytes for each result, and an update of the heads that are stored already | Looking up each result stores 1.4 MB for a page of changes. A read watermark without a head is ignored by listings. A view's minimum claims that its closure is published. |
+
+A renamed file must have one name in an answer. Reading the queued logs one by one gives both names or neither, so the last step of an update reads them under the view's lock.
+Subtree rows are computed only after that step. With half of a directory's move they could record a cycle or a wrong parent, and nothing would delete them.
+
+## Evidence
+
+After each fault schedule and each restore schedule, the simulator compares the three queries of a random peer with a walk of the drive. Scripted scenarios cover retained bytes through a purge
+and an expiry, a build from an empty disk, a search during renames, and reads through a lagging server after a search.
+
+## What is left
+
+- A server answers one query at a time, and a search reads every name below its directory. Many users who search the whole of a very large drive at once will queue. An index of trigrams would help, at a cost for each creation.
+- A site that is cut off from the three, or from a quorum of any shard, walks as before, and has no `du`.
+- `conflicts`, and queries with `at`, still walk.
+- A floor stays until its file or directory is read.
+- With homes, a query must sync by scope and name the omitted ones. With access lists, the scan must skip closed volumes.

@@ -1,0 +1,64 @@
+//! What a query of the whole drive needs of gossip.
+
+use std::time::Duration;
+
+use meshdrive_core::entry::Entry;
+use meshdrive_core::ids::{FileKey, PeerId};
+use meshdrive_core::interface::Consistency;
+use meshdrive_core::liveness::Liveness;
+use meshdrive_core::record::LogId;
+
+use crate::gossip::messages::Coverage;
+use crate::gossip::policy::Read;
+use crate::gossip::view::Selection;
+use crate::gossip::{ListedEntry, MetadataReader, ReadError, ReadPolicy, Visibility};
+
+/// A drive at its peak rate has some hundred moves in progress.
+const MAX_HELD_LOGS: usize = 4096;
+
+impl MetadataReader {
+    /// Returns the first `count` servers of the ranking that all peers share.
+    pub(crate) fn list_top_servers(&self, count: usize) -> Vec<PeerId> {
+        self.context.liveness.get_topology().monitor_ranking.iter().copied().take(count).collect()
+    }
+
+    /// Makes this server's published view include every version that was decided before the call.
+    pub(crate) async fn sync_drive(&self, timeout: Duration) -> Result<(), ReadError> {
+        let (context, roster) = (&self.context, self.context.roster.get_roster());
+        let read = Read::begin(&context.environment, ReadPolicy::new(Consistency::Latest, timeout));
+        let build_error = |shard| ReadError::Unavailable(format!("no quorum of shard {shard} answered"));
+        for (shard, row) in roster.iterate_file_shards() {
+            let acceptors = &row.get_acceptor_set().acceptors;
+            if acceptors.iter().filter(|&&server| context.liveness.is_live(server)).count() <= acceptors.len() / 2 {
+                return Err(build_error(shard));
+            }
+        }
+        let shards = context.list_shards();
+        let synced_shards = context.consensus.recovery.sync_shards(&shards, timeout).await;
+        for shard in shards {
+            synced_shards.contains(&shard).then_some(()).ok_or_else(|| build_error(shard))?;
+            context.check_acceptors(shard, read).await?;
+            context.check_epoch(shard, read).await?;
+        }
+        let held_keys = self.view.list_all_held_logs(MAX_HELD_LOGS);
+        let selections = self.view.select_entries(&held_keys, Coverage::Current, read).await;
+        let is_published = |selection: &Selection| matches!(selection, Selection::Published(..));
+        match held_keys.len() < MAX_HELD_LOGS && selections.iter().all(is_published) {
+            true => Ok(()),
+            false => Err(ReadError::Unavailable("a move or file set has reached the server only in part".to_owned())),
+        }
+    }
+
+    /// Adds to each of the published `entries` whether it passes the visibility filter. It raises no read watermark.
+    pub(crate) async fn check_entries(&self, entries: Vec<(FileKey, Entry)>, timeout: Duration) -> Vec<ListedEntry> {
+        let policy = ReadPolicy { visibility: Visibility::Peek, ..ReadPolicy::new(Consistency::Local, timeout) };
+        let versions = Vec::from_iter(entries.iter().map(|(file_key, entry)| (*file_key, entry)));
+        let results = self.visibility_filter.check_versions(&versions, Read::begin(&self.context.environment, policy));
+        let results = results.await;
+        let describe_entry = |((file_key, entry), result): ((FileKey, Entry), Result<(), _>)| {
+            let lease = self.context.heads.get_head(LogId::File(file_key)).and_then(|head| head.lease);
+            ListedEntry { file_key, is_available: result.is_ok() || entry.is_tombstone(), entry, lease }
+        };
+        entries.into_iter().zip(results).map(describe_entry).collect()
+    }
+}

@@ -1,0 +1,41 @@
+//! Reads the changed logs of a server's published view at one instant.
+
+use std::ops::Bound::Unbounded;
+
+use meshdrive_consensus::heads::QueuedLog;
+use meshdrive_core::entry::Entry;
+use meshdrive_core::ids::{FileKey, Version};
+use meshdrive_core::record::LogId;
+
+use super::{HELD_LOGS, PublishedView};
+
+/// A log of the change queue, with its published state.
+pub(crate) struct ChangedLog {
+    pub file_key: FileKey,
+    pub queued: QueuedLog,
+    pub entry: Option<Entry>,
+    pub expired_version: Version,
+    /// Whether `entry` may advance without a new head.
+    pub is_held: bool,
+}
+
+impl PublishedView {
+    /// Returns the logs of the first `limit` rows of the change queue that follow `after`. No transaction is published
+    /// during the call.
+    pub fn read_changed_logs(&self, after: Option<&[u8]>, limit: usize) -> Vec<ChangedLog> {
+        let (heads, _guard) = (&self.context.heads, self.snapshots.lock());
+        let describe_log = |(file_key, queued)| {
+            let head = heads.get_head(LogId::File(file_key));
+            let log = self.read_log(file_key, head.as_deref().map(|head| &**head));
+            let expired_version = head.map_or(0, |head| head.get_expired_version());
+            ChangedLog { file_key, queued, entry: log.entry, expired_version, is_held: log.basis.is_some() }
+        };
+        heads.read_change_queue(after, limit).into_iter().map(describe_log).collect()
+    }
+
+    /// Returns the first `limit` held logs of all directories.
+    pub fn list_all_held_logs(&self, limit: usize) -> Vec<FileKey> {
+        let rows = self.context.environment.database.scan(HELD_LOGS, Unbounded, Unbounded, limit);
+        rows.into_iter().filter_map(|(key, _)| key.try_into().ok().map(FileKey::from_bytes)).collect()
+    }
+}

@@ -1,0 +1,247 @@
+//! The request by which any peer queries a catalog.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use meshdrive_core::environment::{Method, Priority, Request};
+use meshdrive_core::ids::{FileKey, PeerId, RosterVersion, Version};
+use meshdrive_core::interface::{
+    ChangeFilter, ChangeList, DriveError, DriveResult, FileId, FileKind, NamePattern, PageRequest, SearchResult,
+    TreeUsage,
+};
+use meshdrive_core::liveness::Liveness;
+use meshdrive_core::path::DrivePath;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use super::Catalog;
+use crate::namespace::Namespace;
+use crate::namespace::errors::{build_conflict, build_not_found, convert_read_error};
+use crate::namespace::reads::{MAX_PAGE_LENGTH, parse_page_request};
+
+/// The versions that a server reads from the acceptors at once, for one page.
+pub(super) const MAX_CONCURRENT_READS: usize = 256;
+/// A page of changes may skip any number of moves, and names the first of them.
+const MAX_OMITTED_MOVES: usize = 8192;
+/// The longest wait of a server for another.
+const MAX_STEP_TIMEOUT: Duration = Duration::from_secs(5);
+/// A page of the longest paths has 12 MiB.
+const MAX_ANSWER_BYTES: usize = 16 << 20;
+/// Between the rounds of a query that has no other way to an answer.
+const RETRY_INTERVAL: Duration = Duration::from_millis(250);
+
+#[derive(Serialize, Deserialize)]
+enum Query {
+    Names { pattern: NamePattern, has_deleted: bool, cursor: Option<FileKey>, limit: usize },
+    Changes { filter: ChangeFilter, limit: usize },
+    Usage,
+}
+
+#[derive(Serialize, Deserialize)]
+struct QueryCatalog {
+    path: DrivePath,
+    query: Query,
+    timeout: Duration,
+}
+
+impl Request for QueryCatalog {
+    const METHOD: Method = Method::QUERY_CATALOG;
+    type Reply = DriveResult<CatalogReply>;
+
+    fn get_priority(&self) -> Priority {
+        Priority::Interactive
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct CatalogReply {
+    /// The JSON of the HTTP API, compressed.
+    answer: Bytes,
+    shown: ShownVersions,
+    /// It has the keys of all versions in `answer`.
+    roster_version: RosterVersion,
+}
+
+/// The versions behind which the receiver of an answer must not go back.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct ShownVersions {
+    named: BTreeMap<FileKey, Version>,
+    /// The deletions that the answer shows only by their absence.
+    pub omitted: BTreeMap<FileKey, Version>,
+}
+
+impl ShownVersions {
+    pub fn add_versions(&mut self, versions: impl IntoIterator<Item = (FileKey, Version)>) {
+        for (file_key, version) in versions {
+            self.named.entry(file_key).and_modify(|known| *known = version.max(*known)).or_insert(version);
+        }
+    }
+
+    pub fn add_omitted_version(&mut self, file_key: FileKey, version: Version) {
+        if self.omitted.len() < MAX_OMITTED_MOVES {
+            self.omitted.entry(file_key).or_insert(version);
+        }
+    }
+}
+
+fn encode_answer(answer: &impl Serialize) -> Bytes {
+    let json = serde_json::to_vec(answer).expect("an answer has only text keys");
+    let mut frame = Vec::with_capacity(zstd_safe::compress_bound(json.len()));
+    zstd_safe::compress(&mut frame, &json, zstd_safe::CLEVEL_DEFAULT).expect("`frame` has room for any result");
+    frame.into()
+}
+
+fn decode_answer<T: DeserializeOwned>(frame: &[u8]) -> Option<T> {
+    let length = zstd_safe::get_frame_content_size(frame).ok()??;
+    let mut json = Vec::with_capacity(MAX_ANSWER_BYTES.min(length.try_into().ok()?));
+    zstd_safe::decompress(&mut json, frame).ok()?;
+    serde_json::from_slice(&json).ok()
+}
+
+impl Catalog {
+    /// Returns one page of the entries below the directory `path` that match `pattern`.
+    pub async fn search_names(
+        &self,
+        path: &DrivePath,
+        (pattern, has_deleted): (NamePattern, bool),
+        page: &PageRequest,
+        timeout: Duration,
+    ) -> DriveResult<SearchResult> {
+        let ((mut cursor, limit), mut entries) = (parse_page_request::<FileId>(page)?, Vec::new());
+        loop {
+            let (pattern, after) = (pattern.clone(), cursor.map(|file_id| file_id.0));
+            let query = Query::Names { pattern, has_deleted, cursor: after, limit: limit - entries.len() };
+            let mut part: SearchResult = self.ask_servers(&QueryCatalog { path: path.clone(), query, timeout }).await?;
+            entries.append(&mut part.entries);
+            // Many deleted names end a reply early.
+            match &part.next_cursor {
+                Some(next_cursor) if entries.len() < limit => cursor = Some(next_cursor.parse()?),
+                _ => return Ok(SearchResult { entries, ..part }),
+            }
+        }
+    }
+
+    /// Returns the newest `limit` versions below the directory `path` that match `filter`.
+    pub async fn list_changes(
+        &self,
+        path: &DrivePath,
+        filter: ChangeFilter,
+        limit: usize,
+        timeout: Duration,
+    ) -> DriveResult<ChangeList> {
+        self.ask_servers(&QueryCatalog { path: path.clone(), query: Query::Changes { filter, limit }, timeout }).await
+    }
+
+    /// Returns the totals of the file or tree at `path`.
+    pub async fn get_usage(&self, path: &DrivePath, timeout: Duration) -> DriveResult<TreeUsage> {
+        let environment = &self.namespace.environment;
+        let request = QueryCatalog { path: path.clone(), query: Query::Usage, timeout };
+        let deadline = environment.get_time().saturating_add(timeout);
+        loop {
+            match self.ask_servers(&request).await {
+                Err(DriveError::Unavailable(_) | DriveError::CatchingUp(_) | DriveError::Overloaded(_))
+                    if environment.get_remaining_time(deadline) > RETRY_INTERVAL =>
+                {
+                    environment.sleep(RETRY_INTERVAL).await
+                }
+                result => return result,
+            }
+        }
+    }
+
+    /// Asks each live server that has a catalog, the nearest first, until one answers.
+    async fn ask_servers<T: DeserializeOwned>(&self, request: &QueryCatalog) -> DriveResult<T> {
+        let Namespace { environment, roster, metadata_reader, .. } = &*self.namespace;
+        let (liveness, timeout) = (&*metadata_reader.context.liveness, request.timeout);
+        let mut servers = self.list_servers();
+        let names = self.namespace.list_peer_names(servers.iter().copied()).join(", ");
+        let mut error = DriveError::Unavailable(format!("no server that has the catalog is reachable: {names}"));
+        servers.sort_by_cached_key(|&server| (server != environment.peer_id, roster.estimate_round_trip_time(server)));
+        for server in servers.into_iter().filter(|&server| liveness.is_live(server)) {
+            let describe_failure = |cause: &dyn std::fmt::Display| {
+                let name = self.namespace.get_member_and_peer_names(server).1;
+                DriveError::Unavailable(format!("the catalog of server {name} has not answered: {cause}"))
+            };
+            let CatalogReply { answer, shown, roster_version } =
+                match environment.call_while_live(liveness, server, request, timeout).await {
+                    Ok(Ok(reply)) => reply,
+                    Ok(Err(refusal @ (DriveError::NotFound { .. } | DriveError::PathConflict(_)))) => {
+                        return Err(refusal);
+                    }
+                    Ok(Err(cause)) => {
+                        error = describe_failure(&cause);
+                        continue;
+                    }
+                    Err(cause) => {
+                        error = describe_failure(&cause);
+                        continue;
+                    }
+                };
+            let newest = roster.fetch_version(roster_version, server, timeout).await;
+            self.namespace.get_drive_key(newest.map_err(|cause| describe_failure(&cause))?.key_version)?;
+            let answer = decode_answer(&answer).ok_or_else(|| describe_failure(&"its reply is malformed"))?;
+            metadata_reader
+                .record_shown_versions(shown.named, shown.omitted, timeout)
+                .await
+                .map_err(convert_read_error)?;
+            return Ok(answer);
+        }
+        Err(error)
+    }
+
+    pub(super) fn serve_queries(self: &Arc<Self>) {
+        self.namespace.environment.serve(self, async |catalog: Arc<Self>, sender, request: QueryCatalog| {
+            Box::pin(catalog.answer_query(sender, request)).await
+        });
+    }
+
+    async fn answer_query(&self, sender: PeerId, request: QueryCatalog) -> DriveResult<CatalogReply> {
+        let Namespace { roster, heads, metadata_reader, .. } = &*self.namespace;
+        let (QueryCatalog { path, query, .. }, timeout) = (&request, request.timeout.min(MAX_STEP_TIMEOUT));
+        let build_overload_error = |_| DriveError::Overloaded("it has too many queries".to_owned());
+        let _permit = self.query_permits.try_acquire().map_err(build_overload_error)?;
+        let check_scan = || match heads.is_initial_scan_complete() {
+            true => Ok(()),
+            false => Err(DriveError::CatchingUp("it is being built".to_owned())),
+        };
+        check_scan()?;
+        // The sender may have seen any version that was decided before its request.
+        metadata_reader.sync_drive(timeout).await.map_err(convert_read_error)?;
+        let guard = self.table_lock.lock().await;
+        check_scan()?;
+        self.update_tables(timeout).await?;
+        let root = self.find_target(path)?.ok_or_else(|| build_not_found(path, None))?;
+        let is_file = root.item.as_ref().is_some_and(|item| item.kind == FileKind::File);
+        let (mut shown, is_deleted) = (ShownVersions::default(), !root.is_current);
+        let answer = match *query {
+            Query::Usage => {
+                let usage = self.sum_usage(root, &mut shown).await;
+                if is_deleted && usage.usage.retained_bytes == 0 {
+                    return Err(build_not_found(path, None));
+                }
+                encode_answer(&usage)
+            }
+            Query::Names { has_deleted: false, .. } if is_deleted => return Err(build_not_found(path, None)),
+            _ if is_file => return Err(build_conflict(path, "is a file, not a directory")),
+            Query::Names { ref pattern, has_deleted, cursor, limit } => {
+                let page = (cursor, limit.clamp(1, MAX_PAGE_LENGTH));
+                let matches = self.scan_names((path, root), (pattern, has_deleted), page, &mut shown).await?;
+                drop(guard);
+                encode_answer(&self.describe_matches(matches, timeout).await?)
+            }
+            Query::Changes { ref filter, limit } => {
+                let changes = self.scan_changes(root, filter, limit.clamp(1, MAX_PAGE_LENGTH), &mut shown).await?;
+                drop(guard);
+                encode_answer(&self.describe_changes(changes, timeout).await?)
+            }
+        };
+        // The sync may have brought the sender's removal, and names that were saved after it.
+        let roster = roster.get_roster();
+        match roster.get_peer(sender).is_some_and(|peer| peer.removed_at.is_none()) {
+            true => Ok(CatalogReply { answer, shown, roster_version: roster.version }),
+            false => Err(DriveError::Forbidden("this peer was removed from the drive".to_owned())),
+        }
+    }
+}

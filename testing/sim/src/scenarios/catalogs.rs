@@ -1,0 +1,161 @@
+//! Searches, lists of changes and totals that a catalog answers.
+
+use futures::TryStreamExt;
+use futures::future::join;
+use meshdrive_core::interface::{ChangeFilter, Drive, PageRequest, ReadOptions, TreeEntry, Usage};
+
+use super::*;
+use crate::catalogs::check_catalogs;
+
+/// Saves `length` bytes at `path` on [`SERVER`], on its newest version.
+async fn save_bytes(cluster: &Cluster, path: &str, mode: WriteMode, length: usize) -> DriveResult<VersionInfo> {
+    let (drive, path) = (cluster.get_services(SERVER).unwrap(), parse_path(path));
+    let base_etag = drive.get_info(&path, ReadOptions::default()).await.ok().map(|info| info.etag);
+    let body = Bytes::from_iter((0..length).map(|_| generate_byte(cluster))).into();
+    drive.write_file(&path, mode, body, WriteOptions { base_etag, ..WriteOptions::default() }).await
+}
+
+fn generate_byte(cluster: &Cluster) -> u8 {
+    cluster.world.generate_range(0..=u8::MAX)
+}
+
+async fn rename_file(cluster: &Cluster, file: VersionInfo, to: &str) -> DriveResult<VersionInfo> {
+    let request = MoveRequest { from: file.path, to: parse_path(to), from_etag: Some(file.etag), ..Default::default() };
+    cluster.get_services(SERVER).unwrap().move_entry(request, WriteOptions::default()).await
+}
+
+/// Returns the current and the retained bytes of `path`, as [`LAPTOP`] gets them.
+async fn get_bytes(cluster: &Cluster, path: &str) -> DriveResult<(u64, u64)> {
+    let tree = cluster.get_services(LAPTOP).unwrap().get_usage(&parse_path(path), DEFAULT_TIMEOUT).await?;
+    let Usage { current_bytes, retained_bytes, .. } = tree.usage;
+    Ok((current_bytes, retained_bytes))
+}
+
+async fn find_names(cluster: &Cluster, pattern: &str) -> DriveResult<Vec<TreeEntry>> {
+    let (laptop, page) = (cluster.get_services(LAPTOP).unwrap(), PageRequest::default());
+    Ok(laptop.query_names(&DrivePath::ROOT, pattern.parse()?, page, ReadOptions::default()).await?.entries)
+}
+
+#[test]
+fn retained_bytes_are_those_that_were_overwritten_or_deleted_until_they_expire() -> DriveResult<()> {
+    let simulation = Simulation::new(1);
+    let cluster = start_topology(&simulation, Topology { retention_seconds: 30, ..build_topology(5, 2) });
+    let drive = cluster.get_services(SERVER).unwrap();
+    simulation.block_on(async {
+        for (mode, length, expected) in [
+            (WriteMode::Replace, 100, (100, 0)),
+            (WriteMode::Append, 20, (120, 0)),
+            (WriteMode::Patch { offset: 110 }, 15, (125, 10)),
+            (WriteMode::Replace, 50, (50, 135)),
+        ] {
+            save_bytes(&cluster, "x/y/f", mode, length).await?;
+            assert_eq!(get_bytes(&cluster, "").await?, expected);
+        }
+        let file = drive.set_attributes(&parse_path("x/y/f"), WriteOptions::default()).await?;
+        let file = rename_file(&cluster, file, "x/g").await?;
+        move_directory(&cluster, SERVER, "x/y", "z").await?;
+        assert_eq!([get_bytes(&cluster, "x").await?, get_bytes(&cluster, "z").await?], [(50, 0), (0, 135)]);
+        drive.delete_file(&file.path, WriteOptions { base_etag: Some(file.etag), ..WriteOptions::default() }).await?;
+        drive.remove_directory(&parse_path("z"), WriteOptions::default()).await?;
+        assert_eq!(get_bytes(&cluster, "").await?, (0, 185));
+        drive.purge_content(&file.path, Some(file.version), DEFAULT_TIMEOUT.into()).await?;
+        assert_eq!(get_bytes(&cluster, "").await?, (0, 135));
+        simulation.sleep(Duration::from_secs(120)).await;
+        assert_eq!(get_bytes(&cluster, "").await?, (0, 0));
+        assert!(matches!(get_bytes(&cluster, "z").await, Err(DriveError::NotFound { .. })));
+        Ok(())
+    })
+}
+
+#[test]
+fn catalog_is_built_from_the_logs_and_a_laptop_stores_no_head_for_a_query() -> DriveResult<()> {
+    let simulation = Simulation::new(1);
+    let cluster = start_sized_cluster(&simulation, 7, 2);
+    let laptop_id = PeerId(7);
+    let saves = (0..400).map(async |index| {
+        let file = save_bytes(&cluster, &format!("d{}/e/f{index}", index % 2), WriteMode::Replace, 1).await?;
+        match index % 50 {
+            0 => rename_file(&cluster, file, &format!("g{index}")).await,
+            1 => save_bytes(&cluster, file.path.as_str(), WriteMode::Replace, 1).await,
+            _ => Ok(file),
+        }
+    });
+    simulation.block_on(stream::iter(saves).buffer_unordered(16).try_for_each(async |_| Ok(())))?;
+    // The first server builds its catalog from an empty disk, and then answers alone.
+    cluster.stop_peer(SERVER, World::crash_peer);
+    cluster.restore_backup(SERVER, None, true);
+    cluster.start_peer(SERVER);
+    simulation.run_for(DEFAULT_TIMEOUT * 3);
+    deliver_only(&simulation, |message| {
+        message.method != Method::QUERY_CATALOG || [message.source, message.destination].contains(&SERVER)
+    });
+    let laptop = cluster.get_services(laptop_id).unwrap();
+    simulation.block_on(async {
+        let (root, options) = (&DrivePath::ROOT, ReadOptions::default());
+        let usage = laptop.get_usage(root, DEFAULT_TIMEOUT).await?.usage;
+        assert_eq!(usage, Usage { file_count: 400, directory_count: 4, current_bytes: 400, retained_bytes: 8 });
+        assert_eq!(laptop.query_names(root, "f77".parse()?, PageRequest::default(), options).await?.entries.len(), 1);
+        assert_eq!(laptop.query_changes(root, ChangeFilter::default(), 1000, options).await?.versions.len(), 420);
+        assert_eq!(laptop.heads.get_fingerprint().head_count, 0);
+        assert_eq!(check_catalogs(&cluster).await, Ok(()));
+        Ok(())
+    })
+}
+
+#[test]
+fn search_has_a_file_once_while_it_is_renamed() {
+    let simulation = Simulation::new(1);
+    let cluster = start_cluster(&simulation);
+    let mut file = simulation.block_on(save_bytes(&cluster, "d0/f", WriteMode::Replace, 1)).unwrap();
+    let rename_repeatedly = async {
+        for index in 1..200 {
+            file = rename_file(&cluster, file.clone(), &format!("d{}/f", index % 5)).await.unwrap();
+        }
+    };
+    let search_repeatedly = async {
+        for _ in 0..40 {
+            assert_eq!(find_names(&cluster, "f").await.unwrap().len(), 1);
+        }
+    };
+    simulation.block_on(join(rename_repeatedly, search_repeatedly));
+}
+
+#[test]
+fn reads_after_a_search_do_not_go_backward_through_servers_that_lag() -> DriveResult<()> {
+    let simulation = Simulation::new(1);
+    let cluster = start_cluster(&simulation);
+    let laptop = cluster.get_services(LAPTOP).unwrap();
+    let offline = ReadOptions { consistency: Consistency::Offline, ..ReadOptions::default() };
+    simulation.block_on(async {
+        let stored = save_bytes(&cluster, "d/stored", WriteMode::Replace, 1).await?;
+        save_bytes(&cluster, "e/other", WriteMode::Replace, 1).await?;
+        simulation.sleep(Duration::from_secs(1)).await;
+        laptop.get_info(&stored.path, ReadOptions::default()).await?;
+        laptop.get_info(&parse_path("e"), ReadOptions::default()).await?;
+        // The laptop's subscription ends, so that it does not learn of the deletion.
+        simulation.sleep(Duration::from_secs(120)).await;
+        let options = WriteOptions { base_etag: Some(stored.etag), ..WriteOptions::default() };
+        cluster.get_services(SERVER).unwrap().delete_file(&stored.path, options).await?;
+        assert!(find_names(&cluster, "stored").await?.is_empty());
+
+        // Only the 4 other servers get the new file.
+        let lagging_server = cluster.plan.topology.get_sibling(LAPTOP);
+        simulation.isolate_peer(lagging_server);
+        save_bytes(&cluster, "e/new", WriteMode::Replace, 1).await?;
+        assert_eq!(find_names(&cluster, "new").await?.len(), 1);
+        simulation.heal_network();
+        deliver_only(&simulation, move |message| {
+            let ends = [message.source, message.destination];
+            ends.contains(&LAPTOP) == ends.contains(&lagging_server)
+        });
+        simulation.sleep(DEFAULT_TIMEOUT).await;
+        let listing = laptop.list_directory(&parse_path("e"), PageRequest::default(), ReadOptions::default()).await;
+        assert!(matches!(listing, Err(DriveError::Unavailable(_))), "{listing:?}");
+        let read = laptop.get_info(&parse_path("e/new"), ReadOptions::default()).await;
+        assert!(matches!(read, Err(DriveError::Unavailable(_))), "{read:?}");
+        assert!(matches!(laptop.get_info(&stored.path, offline).await, Err(DriveError::NotFound { .. })));
+        simulation.clear_message_filter();
+        assert_eq!(laptop.list_directory(&parse_path("e"), PageRequest::default(), offline).await?.entries.len(), 2);
+        Ok(())
+    })
+}
