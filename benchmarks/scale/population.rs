@@ -111,6 +111,7 @@ impl HeadWriter {
             lease_epoch: 1,
             lease: None,
             expiry: None,
+            link: Default::default(),
             roster_version: 1,
             key_version: 1,
             request_id,

@@ -21,6 +21,7 @@ pub mod hedging;
 pub mod ids;
 pub mod interface;
 pub mod lineage;
+pub mod link;
 pub mod liveness;
 pub mod path;
 pub mod record;

@@ -9,6 +9,7 @@ use crate::ids::{
     DriveId, FileKey, KeyVersion, LeaseEpoch, PeerId, RecordHash, RequestId, RosterVersion, ShardId, Signature, Slot,
     Version,
 };
+use crate::link::LinkState;
 use crate::signing::Signer;
 
 /// Names one log.
@@ -163,6 +164,8 @@ pub struct Record {
     pub lease: Option<Lease>,
     /// The expired versions after this record. Only a no-op changes it.
     pub expiry: Option<Expiry>,
+    /// Who may attest the path through this log.
+    pub link: LinkState,
     /// The roster against which role, signature and receipts are checked.
     pub roster_version: RosterVersion,
     /// The newest key version in that roster.
@@ -173,19 +176,21 @@ pub struct Record {
     pub writer: PeerId,
 }
 
-/// The encoding of [`Record::lease`] and [`Record::expiry`]. The first two variants encode like an `Option`, so records
-/// that were signed without the second field keep their hashes.
+/// The encoding of [`Record::lease`], [`Record::expiry`] and [`Record::link`]. The first two variants encode like an
+/// `Option`, so records that were signed without the later fields keep their hashes.
 #[derive(Serialize, Deserialize)]
-enum LeaseAndExpiry {
+enum LeaseAndExpiry<L> {
     None,
     Lease(Lease),
     Expiry(Expiry, Option<Lease>),
+    Link(L, Option<Expiry>, Option<Lease>),
 }
 
 impl Serialize for Record {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let Self { log, slot, previous_hash, kind, entry, lease_epoch, roster_version, key_version, .. } = self;
         let lease_and_expiry = match (self.expiry, self.lease) {
+            (expiry, lease) if self.link != LinkState::default() => LeaseAndExpiry::Link(&self.link, expiry, lease),
             (None, None) => LeaseAndExpiry::None,
             (None, Some(lease)) => LeaseAndExpiry::Lease(lease),
             (Some(expiry), lease) => LeaseAndExpiry::Expiry(expiry, lease),
@@ -200,10 +205,11 @@ impl<'de> Deserialize<'de> for Record {
         let (log, slot, previous_hash, kind, entry, lease_epoch, lease_and_expiry, origin) =
             Deserialize::deserialize(deserializer)?;
         let (roster_version, key_version, request_id, writer) = origin;
-        let (expiry, lease) = match lease_and_expiry {
-            LeaseAndExpiry::None => (None, None),
-            LeaseAndExpiry::Lease(lease) => (None, Some(lease)),
-            LeaseAndExpiry::Expiry(expiry, lease) => (Some(expiry), lease),
+        let (link, expiry, lease) = match lease_and_expiry {
+            LeaseAndExpiry::None => Default::default(),
+            LeaseAndExpiry::Lease(lease) => (LinkState::default(), None, Some(lease)),
+            LeaseAndExpiry::Expiry(expiry, lease) => (LinkState::default(), Some(expiry), lease),
+            LeaseAndExpiry::Link(link, expiry, lease) => (link, expiry, lease),
         };
         Ok(Self {
             log,
@@ -214,6 +220,7 @@ impl<'de> Deserialize<'de> for Record {
             lease_epoch,
             lease,
             expiry,
+            link,
             roster_version,
             key_version,
             request_id,

@@ -130,6 +130,7 @@ pub fn create_genesis(
         lease_epoch: 0,
         lease: None,
         expiry: None,
+        link: Default::default(),
         roster_version: 1,
         key_version: 1,
         request_id: RequestId(drive_id.0),

@@ -130,6 +130,7 @@ impl Membership {
             previous_hash: head.compute_hash(),
             kind: RecordKind::Control(change.encode()),
             expiry: None,
+            link: Default::default(),
             roster_version: roster.version,
             key_version: roster.key_version,
             request_id,

@@ -34,6 +34,7 @@ pub fn create_record(log: LogId, slot: Slot) -> Record {
         lease_epoch: 0,
         lease: None,
         expiry: None,
+        link: Default::default(),
         roster_version: 1,
         key_version: 1,
         request_id: RequestId([slot as u8; 16]),
