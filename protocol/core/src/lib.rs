@@ -5,6 +5,7 @@
 //! [`environment::Environment`], so the simulator runs the same code as a real peer.
 
 pub mod ancestry;
+pub mod attesters;
 pub mod backoff;
 pub mod certificate;
 pub mod codec;

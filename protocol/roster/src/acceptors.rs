@@ -20,10 +20,8 @@ pub(crate) fn are_distinct<T: Ord>(values: impl IntoIterator<Item = T>) -> bool 
     values.into_iter().all(|value| seen.insert(value))
 }
 
-pub(crate) fn check_acceptor_set(
-    roster: &Roster,
-    AcceptorSet { acceptors, boot_ids }: &AcceptorSet,
-) -> Result<(), RosterError> {
+pub(crate) fn check_acceptor_set(roster: &Roster, set: &AcceptorSet) -> Result<(), RosterError> {
+    let acceptors = &set.acceptors;
     let is_candidate = |&peer: &PeerId| {
         get_current_peer(roster, peer).is_some_and(|peer| peer.kind == PeerKind::Server && !peer.is_draining)
     };
@@ -33,6 +31,10 @@ pub(crate) fn check_acceptor_set(
         Invalid,
         "acceptors must be distinct servers that are not draining"
     );
+    check_boot_ids(set)
+}
+
+pub(crate) fn check_boot_ids(AcceptorSet { acceptors, boot_ids }: &AcceptorSet) -> Result<(), RosterError> {
     let named_peers = boot_ids.iter().map(|(peer, _)| peer);
     let are_acceptors = named_peers.clone().all(|peer| acceptors.contains(peer));
     require!(are_acceptors && are_distinct(named_peers), Invalid, "boot_ids must name distinct acceptors");

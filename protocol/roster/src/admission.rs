@@ -53,6 +53,7 @@ pub(crate) fn check_admission(
             generations.iter().try_for_each(|(shard, set)| check_set_size(roster, *shard, set))
         }
         RosterChange::CompleteGenerations(_) | RosterChange::BeginEpoch(_) => check_roster_acceptor(roster, writer),
+        RosterChange::SuspendAttesters(_) => check_roster_acceptor(roster, writer),
         RosterChange::Remove(removal, rotation) => {
             check_roster_acceptor(roster, writer)?;
             keys.verify_rotation(roster, removal, rotation)

@@ -77,6 +77,9 @@ pub enum RosterChange {
     Purge(FileKey, TreeRoot, Version),
     /// Begins a history epoch in shards that have no ready quorum. Roster acceptors and admins only.
     BeginEpoch(EpochPlan),
+    /// Like `BeginGenerations` with the same acceptors, of which the named one does not attest links. Roster acceptors and
+    /// admins only.
+    SuspendAttesters(Vec<(ShardId, (AcceptorSet, PeerId))>),
 }
 
 /// A new peer with its grant of the newest drive key.
@@ -188,6 +191,14 @@ impl RosterChange {
             Self::BeginGenerations(generations) => {
                 for (shard, acceptor_set) in generations {
                     get_shard_mut(roster, *shard).generations.push(acceptor_set.clone());
+                }
+            }
+            Self::SuspendAttesters(suspensions) => {
+                for (id, (acceptor_set, acceptor)) in suspensions {
+                    let shard = get_shard_mut(roster, *id);
+                    shard.generations.push(acceptor_set.clone());
+                    let generation = shard.get_generation();
+                    roster.attesters.suspensions.insert(*id, (generation, *acceptor));
                 }
             }
             Self::CompleteGenerations(generations) => {

@@ -167,6 +167,7 @@ fn build_first_roster(spec: &DriveSpec, drive_id: DriveId) -> Result<Roster, Ros
         locked_out_members: BTreeSet::new(),
         feature_level: 0,
         reclassified_sites: BTreeSet::new(),
+        attesters: Default::default(),
         recovery_versions: Vec::new(),
         lossy_recovery_versions: Vec::new(),
         recovered_key_version: 0,

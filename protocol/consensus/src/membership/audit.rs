@@ -101,6 +101,7 @@ fn describe_change(roster: &Roster, change: &RosterChange) -> Option<(&'static s
         RosterChange::BeginEpoch(_)
         | RosterChange::BeginGenerations(_)
         | RosterChange::CompleteGenerations(_)
+        | RosterChange::SuspendAttesters(_)
         | RosterChange::ReclassifySites(_) => {
             return None;
         }

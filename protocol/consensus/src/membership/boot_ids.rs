@@ -13,6 +13,7 @@ use meshdrive_core::roster::AcceptorSet;
 use serde::{Deserialize, Serialize};
 
 use crate::membership::service::Membership;
+use crate::membership::silent_attesters::SILENCE_DURATION;
 use crate::paxos::MAX_EXCLUSIVE_DURATION;
 
 /// The timeout for a live server. After it, another ballot may preempt the commit that needs the answer.
@@ -54,7 +55,12 @@ impl Membership {
     /// It removes the sets with a live acceptor that does not reply. That server soon replies or ceases to be live.
     pub(crate) async fn refresh_boot_ids(&self, plan: &mut Vec<(ShardId, AcceptorSet)>) {
         let servers: BTreeSet<PeerId> = plan.iter().flat_map(|(_, set)| &set.acceptors).copied().collect();
-        let replies = join_all(servers.iter().map(|&server| self.fetch_boot_id(server))).await;
+        let silent_servers = self.list_silent_servers(SILENCE_DURATION);
+        let get_timeout = |server| match self.liveness.is_live(server) && !silent_servers.contains(&server) {
+            true => LIVE_SERVER_TIMEOUT,
+            false => self.get_brief_timeout(server),
+        };
+        let replies = join_all(servers.iter().map(|&server| self.fetch_boot_id(server, get_timeout(server)))).await;
         let boot_ids: BTreeMap<PeerId, Option<BootId>> = servers.into_iter().zip(replies).collect();
         plan.retain_mut(|(_, set)| {
             let is_confirmed = set.boot_ids.iter().all(|(live_server, _)| boot_ids[live_server].is_some());
@@ -63,8 +69,7 @@ impl Membership {
         });
     }
 
-    async fn fetch_boot_id(&self, server: PeerId) -> Option<BootId> {
-        let timeout = if self.liveness.is_live(server) { LIVE_SERVER_TIMEOUT } else { self.get_brief_timeout(server) };
+    pub(crate) async fn fetch_boot_id(&self, server: PeerId, timeout: Duration) -> Option<BootId> {
         self.environment.call(server, &BootIdRequest, timeout).await.ok()
     }
 

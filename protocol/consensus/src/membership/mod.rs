@@ -23,6 +23,7 @@ mod renewals;
 mod reporting;
 mod service;
 mod settings;
+mod silent_attesters;
 mod site_names;
 mod ticket;
 mod undone_changes;

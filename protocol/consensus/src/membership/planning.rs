@@ -101,7 +101,8 @@ impl HealthTracker {
             (server, health)
         };
         let servers = roster.iterate_servers().map(|server| server.id).map(classify_server).collect();
-        let health = ServerHealth { servers, stable_servers, renewable_servers, surveyed_shards: BTreeSet::new() };
+        let (silent_servers, surveyed_shards) = Default::default();
+        let health = ServerHealth { servers, stable_servers, renewable_servers, silent_servers, surveyed_shards };
         let mut acceptors: BTreeSet<PeerId> = BTreeSet::new();
         acceptors.extend(roster.iterate_shards().flat_map(|(_, shard)| &shard.get_acceptor_set().acceptors));
         acceptors.retain(|&acceptor| !is_lost(acceptor));
@@ -121,6 +122,8 @@ pub(crate) struct ServerHealth {
     stable_servers: BTreeSet<PeerId>,
     /// Those whose boot IDs the [`RenewalLimiter`] allows to be named.
     renewable_servers: BTreeSet<PeerId>,
+    /// Those for which a fence waits, and that do not answer this peer either.
+    silent_servers: BTreeSet<PeerId>,
     /// The shards that may be about to begin an epoch, which would replace a renewal.
     pub surveyed_shards: BTreeSet<ShardId>,
 }
@@ -138,8 +141,36 @@ impl ServerHealth {
         acceptor_set.has_quorum(|server| self.is_live(server))
     }
 
+    /// Counts `silent_servers` as unreachable, which liveness shows only seconds later, and `unstable_servers` as not stable.
+    pub fn add_silent_servers(&mut self, silent_servers: BTreeSet<PeerId>, unstable_servers: &BTreeSet<PeerId>) {
+        for (server, health) in self.servers.iter_mut().filter(|(_, health)| health.get_boot_id().is_some()) {
+            self.stable_servers.retain(|stable| stable != server || !unstable_servers.contains(server));
+            if silent_servers.contains(server) {
+                *health = Health::Unreachable;
+            }
+        }
+        self.silent_servers = silent_servers;
+    }
+
+    /// Returns an attester of `shard` to suspend, if a fence waits for 2 of them.
+    pub fn find_silent_attester(&self, roster: &Roster, id: ShardId) -> Option<PeerId> {
+        let shard = roster.get_shard(id).filter(|shard| id != ShardId::ROSTER && shard.get_active_sets().len() == 1)?;
+        let mut attesters = roster.list_attesters(id, shard.get_generation());
+        attesters.retain(|attester| self.silent_servers.contains(attester));
+        (attesters.len() >= 2 && self.has_quorum(shard.get_acceptor_set())).then(|| attesters[0])
+    }
+
     /// Returns the next generation of the shards that should change now, the most urgent first.
+    ///
+    /// If [`Self::find_silent_attester`] finds one in any shard, it returns only those shards, with the same acceptors.
     pub fn plan_generations(&self, roster: &Roster) -> Vec<(ShardId, AcceptorSet)> {
+        let blocked_shards = roster.iterate_shards().filter(|&(id, _)| self.find_silent_attester(roster, id).is_some());
+        let suspensions = Vec::from_iter(
+            blocked_shards.map(|(id, shard)| (id, self.name_boot_ids(shard.get_acceptor_set().acceptors.clone()))),
+        );
+        if !suspensions.is_empty() {
+            return suspensions;
+        }
         // A handover that waits for a quorum moves no data, so it does not hold back the others.
         let (idle_shards, moving_shards): (Vec<_>, Vec<_>) = roster
             .iterate_shards()
@@ -151,7 +182,7 @@ impl ServerHealth {
                 Some(set) => plan.push((!self.is_degraded(roster, shard), id, set)),
                 // The roster log has no fast commits.
                 None if id == ShardId::ROSTER || self.surveyed_shards.contains(&id) => {}
-                None => renewals.extend(self.plan_renewal(roster, shard.get_acceptor_set()).map(|set| (id, set))),
+                None => renewals.extend(self.plan_renewal(roster, id, shard).map(|set| (id, set))),
             }
         }
         // The roster log goes first, because no other shard can move once that has lost its quorum.
@@ -163,16 +194,22 @@ impl ServerHealth {
         plan.into_iter().map(|(_, id, acceptor_set)| (id, acceptor_set)).chain(renewals).collect()
     }
 
-    /// Returns `set` with the current boot IDs, if that is due.
-    fn plan_renewal(&self, roster: &Roster, set: &AcceptorSet) -> Option<AcceptorSet> {
+    /// Returns the acceptors of `shard` with their current boot IDs, if that is due.
+    fn plan_renewal(&self, roster: &Roster, id: ShardId, shard: &Shard) -> Option<AcceptorSet> {
+        // Like a restarted acceptor, a suspended one casts no fast vote for most files.
+        let (set, suspended) = (shard.get_acceptor_set(), roster.get_suspended_attester(id, shard.get_generation()));
         let renewed_set = self.name_boot_ids(set.acceptors.clone());
         let (named, mut restarted): (Vec<&(PeerId, BootId)>, Vec<_>) =
-            renewed_set.boot_ids.iter().partition(|boot| set.boot_ids.contains(boot));
+            renewed_set.boot_ids.iter().partition(|boot| set.boot_ids.contains(boot) && Some(boot.0) != suspended);
         restarted.retain(|(server, _)| self.renewable_servers.contains(server));
         let is_due = match FAST_QUORUM_SIZE.saturating_sub(named.len()) {
             0 => restarted.iter().any(|(server, _)| self.stable_servers.contains(server)),
             missing_count => restarted.len() >= missing_count,
         };
+        // After this renewal, no move needs to tell the shard of the newest epoch.
+        let is_due = is_due
+            || !roster.list_generations_before_epoch(id).is_empty()
+                && set.acceptors.iter().all(|server| self.stable_servers.contains(server));
         // An unreachable acceptor would need a catch-up in the new generation.
         let may_proceed =
             set.acceptors.iter().all(|server| self.is_live(*server) || self.stable_servers.contains(server));

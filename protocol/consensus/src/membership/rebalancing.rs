@@ -13,7 +13,9 @@ use meshdrive_roster::{RosterChange, find_peer};
 
 use crate::membership::boot_ids::{is_change, lacks_boot_id, list_unnamed_acceptors};
 use crate::membership::planning::{HealthTracker, ServerHealth};
+use crate::membership::renewals::RENEWAL_DELAY;
 use crate::membership::service::{BACKGROUND_TIMEOUT, Membership, Refusal, describe_unknown_name};
+use crate::membership::silent_attesters::SILENCE_DURATION;
 use crate::paxos::{BuildContext, CommitError, Committed, Draft, QueueWait, ReadinessSuspension, Step};
 
 /// How often an acceptor of the roster samples the servers' liveness.
@@ -82,6 +84,7 @@ impl Membership {
         let get_boot_id = |server| self.liveness.get_boot_id(server);
         let is_lost = |server| self.roster.is_lost(server);
         let mut health = tracker.observe_servers(roster, self.environment.get_time(), get_boot_id, is_lost)?;
+        health.add_silent_servers(self.list_silent_servers(SILENCE_DURATION), &self.list_silent_servers(RENEWAL_DELAY));
         health.surveyed_shards = self.consensus.recovery.list_surveyed_shards();
         Some(health)
     }
@@ -174,8 +177,18 @@ impl GenerationsBuilder<'_> {
             return Err(Some(DriveError::Unavailable("a live acceptor has not reported its boot ID".to_owned())));
         }
         // Liveness may still show the boot ID that an acceptor had before the newest generation.
-        plan.retain(|(shard, set)| {
-            context.roster.get_shard(*shard).is_some_and(|row| is_change(row.get_acceptor_set(), set))
+        let find_silent_attester = |shard| health.find_silent_attester(&context.roster, shard);
+        plan.retain(|&(shard, ref set)| {
+            let Some(row) = context.roster.get_shard(shard) else { return false };
+            let is_answering = |attester| set.get_boot_id(attester).is_some();
+            match find_silent_attester(shard) {
+                Some(attester) => !is_answering(attester),
+                None => {
+                    is_change(row.get_acceptor_set(), set)
+                        || context.roster.get_suspended_attester(shard, row.get_generation()).is_some_and(is_answering)
+                        || !context.roster.list_generations_before_epoch(shard).is_empty()
+                }
+            }
         });
         if plan.is_empty() {
             return Err(None);
@@ -188,6 +201,9 @@ impl GenerationsBuilder<'_> {
                 self.tracker.add_last_boot_ids(row, set, &registered_boot_ids);
             }
         }
-        self.membership.build_draft(context, &RosterChange::BeginGenerations(plan))
+        let suspensions = plan.iter().map(|(shard, set)| Some((*shard, (set.clone(), find_silent_attester(*shard)?))));
+        let suspensions = suspensions.collect::<Option<_>>();
+        let change = suspensions.map_or(RosterChange::BeginGenerations(plan), RosterChange::SuspendAttesters);
+        self.membership.build_draft(context, &change)
     }
 }

@@ -104,5 +104,6 @@ impl Membership {
         roster.iterate_file_shards().map(|(_, shard)| shard.get_acceptor_set()).filter(is_complete).any(is_pending)
             // The renewal may have arrived since the caller's own check.
             || !self.consensus.recovery.list_catching_up_shards().is_empty()
+            || !self.consensus.recovery.list_unattested_shards().is_empty()
     }
 }

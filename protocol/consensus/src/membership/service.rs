@@ -48,6 +48,8 @@ pub struct Membership {
     pub(crate) readiness_deadline: Mutex<Option<MonotonicTime>>,
     /// The shards on which restarted acceptors were catching up at the last [`Self::poll_restarted_acceptors`].
     pub(crate) catching_up_acceptors: Mutex<BTreeSet<(ShardId, PeerId)>>,
+    /// When each server last failed the probe that follows a fence's report.
+    pub(crate) silence_times: Mutex<BTreeMap<PeerId, MonotonicTime>>,
     /// Wakes the task that reports and repeats undone changes.
     pub(crate) undone_branch_requests: Notify,
 }
@@ -72,10 +74,12 @@ impl Membership {
             rotation_times: Mutex::default(),
             readiness_deadline: Mutex::default(),
             catching_up_acceptors: Mutex::default(),
+            silence_times: Mutex::default(),
             undone_branch_requests: Notify::new(),
         });
         membership.serve_boot_id();
         membership.serve_boot_registry();
+        membership.serve_silence_reports();
         membership.serve_wall_time();
         membership.serve_recovery();
         membership.serve_tickets();

@@ -1,6 +1,7 @@
 //! The wire format of the protocol.
 
 pub mod epochs;
+pub mod fences;
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -13,6 +14,7 @@ use meshdrive_core::epoch::EpochId;
 use meshdrive_core::ids::{
     Ballot, FileKey, Generation, KeyVersion, LeaseEpoch, RequestId, ShardId, Signature, Slot, TransactionId, Version,
 };
+use meshdrive_core::link::LinkClaim;
 use meshdrive_core::record::{LogId, SignedRecord};
 use meshdrive_core::roster::RosterPosition;
 use serde::de::DeserializeOwned;
@@ -144,6 +146,23 @@ pub fn select_counting_votes<'a>(votes: &[&'a Vote]) -> Vec<&'a Vote> {
     votes.iter().copied().filter(|vote| !vote.ballot.is_fast() || has_second_vote(vote)).collect()
 }
 
+/// The votes of an acceptor that has had the state with which `generation` of a file shard begins.
+pub struct Witness<'a> {
+    pub generation: Generation,
+    pub votes: &'a [Vote],
+}
+
+impl Witness<'_> {
+    /// Returns whether `vote`, whose slot is after this acceptor's head, can be part of no decision.
+    ///
+    /// A handover gives each acceptor every record that an earlier generation may decide. Other votes of that generation
+    /// are from acceptors that had not yet stopped, and that no fence of a later generation has reached.
+    pub fn refutes_vote(&self, vote: &Vote) -> bool {
+        vote.ballot.generation < self.generation
+            && !self.votes.iter().any(|own| own.proposal.record == vote.proposal.record)
+    }
+}
+
 /// Reads one log without a ballot.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct ReadLog {
@@ -185,6 +204,8 @@ pub struct LogView {
     pub highest_counter: u64,
     /// Whether this acceptor's last attempt to store the content for a vote failed, as on a full disk.
     pub has_failed_hold: bool,
+    /// Whether this acceptor has attested [`Prepare::links`], after it had the head of this view.
+    pub has_attested: bool,
 }
 
 /// Asks for a promise. An acceptor at which a lease excludes `claim` answers without one.
@@ -203,6 +224,8 @@ pub struct Prepare {
     /// Whether the sender gets an exclusive period in spite of `base_version`, because it may have to complete its own
     /// record.
     pub needs_exclusive_period: bool,
+    /// The links of the file's path that the sender has not confirmed. A fast vote needs their attestation.
+    pub links: Vec<LinkClaim>,
 }
 
 /// Asks for a vote.

@@ -100,6 +100,7 @@ declare_methods! {
     355 AWAIT_CUTOVERS: Members,
     356 READ_STATES: Servers,
     357 LOOK_UP_HEADS: Members,
+    370 FENCE_SHARDS: WritersAndServers,
 
     // metadata::gossip
     400 HEARTBEAT: Servers,
@@ -141,6 +142,7 @@ declare_methods! {
     807 REGISTER_BOOT: Servers,
     808 LIST_BOOTS: Servers,
     810 PROPOSE_RECOVERY: Writers,
+    830 REPORT_SILENT_ATTESTERS: WritersAndServers,
     850 FETCH_TICKET: Writers,
     851 COMPARE_UNDONE_BRANCHES: Members,
     852 REPORT_UNDONE_BRANCH: Members,

@@ -5,7 +5,7 @@
 
 use meshdrive_core::epoch::{Epoch, EpochId, EpochPlan, Scope};
 use meshdrive_core::ids::{PeerId, ShardId};
-use meshdrive_core::roster::{AcceptorSet, Roster};
+use meshdrive_core::roster::{AcceptorSet, Roster, Shard};
 
 use crate::acceptors::are_distinct;
 use crate::change::get_shard_mut;
@@ -32,6 +32,8 @@ pub(crate) fn check_epoch_plan(roster: &Roster, plan: &EpochPlan) -> Result<(), 
 /// Applies `plan` to `roster`, whose last record holds it.
 pub(crate) fn apply_epoch_plan(roster: &mut Roster, plan: &EpochPlan) {
     let (id, roster_version) = (EpochId(roster.get_position().record_id), roster.version);
+    roster.attesters.epoch_version = roster_version;
+    roster.attesters.generations_before_epoch = roster.shards.iter().map(Shard::get_generation).collect();
     let select_boot_ids = |servers: &[PeerId]| {
         Vec::from_iter(plan.boot_ids.iter().copied().filter(|(server, _)| servers.contains(server)))
     };

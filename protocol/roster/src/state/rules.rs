@@ -6,7 +6,7 @@ use meshdrive_core::ids::{MemberId, PeerId, ShardId};
 use meshdrive_core::roster::{LinkClass, Role, Roster, SUPPORTED_FEATURE_LEVEL, Shard};
 use meshdrive_core::signing::Signer;
 
-use crate::acceptors::{are_distinct, check_acceptor_set, iterate_candidates, list_served_shards};
+use crate::acceptors::{are_distinct, check_acceptor_set, check_boot_ids, iterate_candidates, list_served_shards};
 use crate::change::RosterChange;
 use crate::change::epochs::check_epoch_plan;
 use crate::error::{RosterError, require};
@@ -104,6 +104,17 @@ pub(crate) fn check_change(
                     "the last handover of shard {id} is incomplete"
                 );
                 check_acceptor_set(roster, acceptor_set)
+            })
+        }
+        RosterChange::SuspendAttesters(suspensions) => {
+            check_shard_changes(roster, writer, suspensions, |id, shard, (acceptor_set, acceptor)| {
+                let is_renewal = matches!(shard.get_active_sets(), [set] if set.acceptors == acceptor_set.acceptors);
+                require!(
+                    is_renewal && acceptor_set.acceptors.contains(acceptor),
+                    Invalid,
+                    "the suspension of peer {acceptor} must keep the acceptors of shard {id}, after their handover"
+                );
+                check_boot_ids(acceptor_set)
             })
         }
         RosterChange::BeginEpoch(plan) => {

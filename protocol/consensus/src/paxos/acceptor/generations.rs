@@ -11,6 +11,7 @@ use meshdrive_core::ids::{Generation, RosterVersion, ShardId};
 use meshdrive_core::roster::{AcceptorSet, Roster};
 use serde::{Deserialize, Serialize};
 
+use super::attestation::ReadyCount;
 use super::votes::VOTES;
 
 /// Maps a shard and a generation to a [`StoredState`].
@@ -50,6 +51,8 @@ pub struct GenerationState {
     pub is_stopped: bool,
     /// The end of the last catch-up or handover. Every lease counts as renewed then.
     pub ready_time: MonotonicTime,
+    /// Set once this process is ready. It attests links after quorum syncs that began with at least this count.
+    pub ready_count: Option<ReadyCount>,
     /// Whether the generation's background task is running.
     pub has_task: bool,
 }
@@ -63,6 +66,8 @@ pub struct Generations {
     states: BTreeMap<Generation, GenerationState>,
     /// The epoch in which this server, as a learner, has a gap index.
     pub learned_epoch: Option<EpochId>,
+    /// This process has merged every vote that may decide a slot in an earlier generation than this.
+    pub merged_generation: Generation,
 }
 
 fn encode_key(shard: ShardId, generation: Generation) -> Vec<u8> {
@@ -101,7 +106,14 @@ pub fn has_had_state(database: &dyn Database, shard: ShardId) -> bool {
 
 impl Generations {
     pub fn new(shard: ShardId, may_be_first_start: bool) -> Self {
-        Self { shard, may_be_first_start, roster_version: 0, states: BTreeMap::new(), learned_epoch: None }
+        Self {
+            shard,
+            may_be_first_start,
+            roster_version: 0,
+            states: BTreeMap::new(),
+            learned_epoch: None,
+            merged_generation: 0,
+        }
     }
 
     pub fn get_state(&mut self, generation: Generation) -> Option<&mut GenerationState> {
@@ -173,6 +185,7 @@ impl GenerationState {
             is_abandoned: false,
             is_stopped: false,
             ready_time: environment.get_time(),
+            ready_count: None,
             has_task: false,
         };
         if !state.is_caught_up {

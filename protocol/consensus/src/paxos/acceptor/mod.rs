@@ -1,6 +1,7 @@
 //! The acceptor: its state for each shard, and the handlers of requests.
 
 mod accept;
+mod attestation;
 mod closed_slots;
 mod cutover;
 mod epochs;
@@ -28,6 +29,7 @@ use meshdrive_core::roster::Roster;
 use meshdrive_roster::RosterStore;
 use parking_lot::MutexGuard;
 
+use self::attestation::{LinkSyncs, ReadyCount};
 use self::closed_slots::ClosedSlots;
 pub use self::generations::GenerationState;
 use self::generations::Generations;
@@ -60,6 +62,7 @@ pub struct Acceptor {
     shards: BTreeMap<ShardId, AcceptorShard>,
     pub promise_bounds: PromiseBounds,
     pub lease_timers: LeaseTimers,
+    pub link_syncs: LinkSyncs,
 }
 
 pub struct AcceptorShard {
@@ -90,6 +93,8 @@ pub struct AdmittedShard<'a> {
     pub roster: Arc<Roster>,
     pub incarnations: IncarnationVector,
     pub ready_time: MonotonicTime,
+    /// See [`GenerationState::ready_count`].
+    pub ready_count: Option<ReadyCount>,
 }
 
 impl Acceptor {
@@ -113,6 +118,7 @@ impl Acceptor {
         let shards = roster.get_roster().iterate_shards().map(create_shard).collect();
         let lease_timers = LeaseTimers::default();
         let acceptor = Arc::new(Self {
+            link_syncs: LinkSyncs::new(&roster.get_roster()),
             environment,
             roster,
             logs,
@@ -160,8 +166,9 @@ impl Acceptor {
             _ if !generation.is_ready() => return Err(Rejection::CatchingUp),
             _ => {}
         }
-        let (incarnations, ready_time) = (generation.get_incarnations().to_vec(), generation.ready_time);
-        Ok(AdmittedShard { state, roster, incarnations, ready_time })
+        let (ready_time, ready_count) = (generation.ready_time, generation.ready_count);
+        let incarnations = generation.get_incarnations().to_vec();
+        Ok(AdmittedShard { state, roster, incarnations, ready_time, ready_count })
     }
 
     /// Returns whether this peer is an acceptor of the newest generation of `shard` that may not vote yet.

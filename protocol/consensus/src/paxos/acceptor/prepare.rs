@@ -101,8 +101,7 @@ impl Acceptor {
         &self,
         request: &Envelope<Prepare>,
     ) -> Result<Option<(IncarnationVector, LogView)>, Rejection> {
-        let Prepare { ref read, ballot, claim, exclusive_duration, target_slot, base_version, needs_exclusive_period } =
-            request.body;
+        let Prepare { ref read, ballot, claim, exclusive_duration, target_slot, base_version, .. } = request.body;
         let mut shard = self.admit_request(request, RequiredState::Active)?;
         if shard.state.promises.is_abandoned(ballot) {
             return Err(Rejection::Outdated);
@@ -113,13 +112,14 @@ impl Acceptor {
             return Ok(None);
         }
         let (mut view, head) = self.read_view(&shard, read)?;
+        view.has_attested = self.can_attest_links(&shard, request);
         if !is_reached && !is_excluded_by_lease(claim, &view) {
             // A slow acceptor may get a Prepare after its certificate. Nothing would end that exclusive period.
             let is_late = head.as_ref().is_some_and(|head| ballot <= head.ballot);
             let mut records = view.votes.iter().map(|vote| &*vote.proposal.record).chain(get_record(&head));
             let is_stale = base_version.is_some_and(|version| records.any(|record| record.get_version() > version));
-            let exclusive_duration =
-                if is_late || (is_stale && !needs_exclusive_period) { Duration::ZERO } else { exclusive_duration };
+            let is_needless = is_late || (is_stale && !request.body.needs_exclusive_period);
+            let exclusive_duration = if is_needless { Duration::ZERO } else { exclusive_duration };
             shard.state.promises.promise_ballot(read.log, ballot, exclusive_duration, now)?;
             shard.state.promises.set_target_slot(read.log, target_slot);
             view.is_promised = true;
@@ -165,6 +165,7 @@ impl Acceptor {
             closed_slot: 0,
             highest_counter: shard.state.promises.get_highest_counter(),
             has_failed_hold: self.has_failed_hold.load(Ordering::Relaxed),
+            has_attested: false,
         };
         Ok((view, head))
     }

@@ -12,6 +12,7 @@ use meshdrive_core::record::LogId;
 use super::Acceptor;
 use crate::paxos::client::STEP_TIMEOUT;
 use crate::paxos::client::batcher::MAX_BATCH_LENGTH;
+use crate::paxos::messages::fences::FenceBatch;
 use crate::paxos::messages::{
     Abandon, AcceptorRequest, Decided, Envelope, EnvelopeBatch, KnownIncarnations, Outcome, ReadLog, Rejection,
     RequiredState, Response, SyncHead, require,
@@ -40,6 +41,15 @@ impl Acceptor {
         self.serve_batches(|this, _, request| async move { this.handle_lookup(&request) });
 
         let environment = &self.environment;
+        environment.serve(self, |this, sender, FenceBatch { closing_heads, requests }| async move {
+            let (this, closing_heads) = (&this, &closing_heads);
+            let answer_request = |request| async move {
+                this.check_envelope(sender, &request).await?;
+                this.handle_fence(sender, &request, closing_heads).await
+            };
+            let results = join_all(requests.into_iter().take(MAX_BATCH_LENGTH).map(answer_request)).await;
+            results.into_iter().map(|result| this.build_response(result)).collect()
+        });
         environment.serve(self, |this, sender, Decided(record)| async move {
             if let Err(cause) = this.logs.adopt_head(record, sender).await {
                 tracing::debug!(%sender, %cause, "ignored a decided record");

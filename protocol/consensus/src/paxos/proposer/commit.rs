@@ -11,6 +11,7 @@ use futures::{StreamExt, stream};
 use meshdrive_core::entry::Entry;
 use meshdrive_core::environment::{MonotonicTime, wait_until};
 use meshdrive_core::ids::{KeyVersion, RequestId, Slot, Version};
+use meshdrive_core::link::LinkClaim;
 use meshdrive_core::record::{LogId, SignedRecord};
 
 use self::fast_attempt::MAX_FAST_ATTEMPTS;
@@ -69,6 +70,8 @@ impl Proposer {
             fast_attempt_count,
             is_parent_intent: false,
             is_slot_fixed: false,
+            links: Vec::new(),
+            attested_slot: None,
             proposer: self,
             request,
             base_version,
@@ -118,6 +121,9 @@ pub struct Commit<'a> {
     fast_attempt_count: u32,
     is_parent_intent: bool,
     is_slot_fixed: bool,
+    links: Vec<LinkClaim>,
+    /// See [`Self::get_attested_slot`].
+    attested_slot: Option<Slot>,
     retry: Retry<'a>,
     state: State<'a>,
     /// The slot for which a record of this call has left the peer, until the slot is known to hold another.
@@ -167,6 +173,24 @@ impl<'a> Commit<'a> {
         Self { is_parent_intent, ..self }
     }
 
+    /// Claims `links`, the path to the log. No fast proposal is decided if one of them had ended when this call began.
+    ///
+    /// Every other step needs a confirmation: a draft that rests on promises, a refusal, and a result. The caller reads the
+    /// links at their quorums, unless [`Self::get_attested_slot`] has that confirmation.
+    pub fn with_links(self, links: Vec<LinkClaim>) -> Self {
+        Self { links, ..self }
+    }
+
+    /// Like [`Self::with_links`], for the following attempts.
+    pub fn set_links(&mut self, links: Vec<LinkClaim>) {
+        (self.links, self.attested_slot) = (links, None);
+    }
+
+    /// Returns `None` unless a quorum has attested the links. Otherwise it did so after the returned slot was decided.
+    pub fn get_attested_slot(&self) -> Option<Slot> {
+        self.attested_slot.filter(|_| !self.links.is_empty())
+    }
+
     /// Makes the commit fail, without another ballot, once the slot of its first proposal holds another record.
     pub fn with_fixed_slot(self) -> Self {
         Self { is_slot_fixed: true, ..self }
@@ -199,6 +223,7 @@ impl<'a> Commit<'a> {
                 Either::Left((result, _)) => return result,
                 Either::Right((decision, _)) => decision,
             };
+            self.attested_slot = self.attested_slot.max(Some(decision.head.slot - 1));
             self.state = State::Decided(Box::new(decision.head.signed.clone()), decision);
         }
         self.run_attempts().await
@@ -377,6 +402,7 @@ impl<'a> Commit<'a> {
                 prepared
             }
         };
+        self.attested_slot = self.attested_slot.max(prepared.find_attested_slot());
         if self.adopt_result(&mut prepared.view).await? {
             if let State::Decided(_, decision) = &mut self.state
                 && prepared.is_assembled
@@ -430,15 +456,7 @@ impl<'a> Commit<'a> {
 
     fn build_purpose(&self) -> Purpose {
         let (CommitRequest { log, claim, .. }, request_ids) = (&self.request, self.request.list_request_ids());
-        Purpose {
-            log: *log,
-            claim: *claim,
-            request_ids,
-            target_slot: None,
-            base_version: None,
-            needs_exclusive_period: false,
-            fast_proposal: None,
-        }
+        Purpose { request_ids, links: self.links.clone(), ..Purpose::new(*log, *claim) }
     }
 
     /// Some acceptors saw a live lease. That refuses the commit only if their answers show the log's current state.

@@ -31,16 +31,7 @@ impl Proposer {
 
     /// Runs one ballot toward `target_slot`.
     async fn decide_next_slot(&self, log: LogId, target_slot: Slot, retry: &Retry<'_>) -> Result<(), Rejection> {
-        let claim = LeaseClaim::Ignored;
-        let purpose = Purpose {
-            log,
-            claim,
-            request_ids: Vec::new(),
-            target_slot: Some(target_slot),
-            base_version: None,
-            needs_exclusive_period: false,
-            fast_proposal: None,
-        };
+        let purpose = Purpose { target_slot: Some(target_slot), ..Purpose::new(log, LeaseClaim::Ignored) };
         let prepared = self.prepare_ballot(&purpose, retry).await?;
         let head_slot = prepared.view.get_head_slot();
         if head_slot >= target_slot {

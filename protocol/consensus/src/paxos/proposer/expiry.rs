@@ -61,6 +61,7 @@ impl Proposer {
             base_version: None,
             needs_exclusive_period: false,
             fast_proposal: None,
+            links: Vec::new(),
         };
         let prepared = self.prepare_ballot(&purpose, retry).await?;
         if prepared.view.head.as_ref().is_none_or(|head| head.lease_epoch != epoch || head.lease.is_none()) {

@@ -9,6 +9,7 @@ mod completion;
 mod cutover;
 mod draft;
 mod expiry;
+mod fence;
 mod intents;
 mod locks;
 mod prepare;
@@ -27,6 +28,7 @@ use meshdrive_roster::RosterStore;
 pub use self::admission::AdmissionError;
 use self::admission::SaveWindow;
 pub use self::commit::Commit;
+use self::fence::EpochFences;
 use self::locks::LogLocks;
 pub use self::locks::QueueWait;
 pub use self::silent_shards::SaveAdmission;
@@ -55,6 +57,7 @@ pub struct Proposer {
     metrics: Metrics,
     save_window: SaveWindow,
     silent_shards: SilentShards,
+    epoch_fences: EpochFences,
     commit_locks: Arc<LogLocks>,
     cutover_requests: Arc<RequestBatcher<AwaitCutover>>,
 }
@@ -83,6 +86,7 @@ impl Proposer {
             metrics,
             save_window,
             silent_shards: SilentShards::default(),
+            epoch_fences: EpochFences::default(),
             commit_locks,
             cutover_requests,
         }

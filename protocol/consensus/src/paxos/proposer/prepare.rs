@@ -9,6 +9,7 @@ use futures::{FutureExt, StreamExt, stream};
 use meshdrive_core::certificate::CertifiedRecord;
 use meshdrive_core::environment::Environment;
 use meshdrive_core::ids::{Ballot, PeerId, RequestId, Slot, Version};
+use meshdrive_core::link::LinkClaim;
 use meshdrive_core::record::{LogId, Record};
 use meshdrive_core::roster::FAST_QUORUM_SIZE;
 
@@ -18,7 +19,8 @@ use crate::paxos::LeaseClaim;
 use crate::paxos::cutover::{KeyStatus, get_key_status};
 use crate::paxos::logs::get_slot;
 use crate::paxos::messages::{
-    Abandon, AwaitCutover, FastAccept, LogView, Prepare, Proposal, ReadLog, Rejection, Vote, select_counting_votes,
+    Abandon, AwaitCutover, FastAccept, LogView, Prepare, Proposal, ReadLog, Rejection, Vote, Witness,
+    select_counting_votes,
 };
 use crate::paxos::quorum::{Answer, Group, Round};
 use crate::paxos::reader::QuorumView;
@@ -73,6 +75,20 @@ impl Prepared<'_> {
         let is_closed = |answer: &Answer<LogView>| answer.value.closed_slot > self.view.get_head_slot();
         !matches!(self.view.log, LogId::File(_)) || self.view.answers.iter().all(is_closed)
     }
+
+    /// Returns `None` unless a quorum has attested the links. Otherwise it did so after the returned slot was decided.
+    pub fn find_attested_slot(&self) -> Option<Slot> {
+        let attesting_views = self.view.answers.iter().map(|answer| &answer.value).filter(|view| view.has_attested);
+        let head_slots = Vec::from_iter(attesting_views.map(|view| view.head_slot.max(self.view.known_slot)));
+        head_slots.iter().copied().min().filter(|_| head_slots.len() >= self.ballot_guard.group.quorum_size)
+    }
+
+    /// Returns whether an answer shows that `vote` can be part of no decision.
+    fn is_refuted(&self, vote: &Vote) -> bool {
+        let generation = self.ballot_guard.group.generation;
+        let mut witnesses = self.view.answers.iter().map(|answer| Witness { generation, votes: &answer.value.votes });
+        self.view.log != LogId::Roster && witnesses.any(|witness| witness.refutes_vote(vote))
+    }
 }
 
 /// What a ballot is for.
@@ -88,6 +104,16 @@ pub struct Purpose {
     pub needs_exclusive_period: bool,
     /// The record to propose at the fast ballot in the same request, and its predecessor.
     pub fast_proposal: Option<(Arc<Proposal>, Option<Arc<CertifiedRecord>>)>,
+    /// See [`Prepare::links`].
+    pub links: Vec<LinkClaim>,
+}
+
+impl Purpose {
+    /// Returns the purpose of a ballot that looks up no request, and has no target, base or links.
+    pub fn new(log: LogId, claim: LeaseClaim) -> Self {
+        let (request_ids, target_slot, base_version, fast_proposal, links) = Default::default();
+        Self { log, claim, request_ids, target_slot, base_version, needs_exclusive_period: false, fast_proposal, links }
+    }
 }
 
 impl Proposer {
@@ -113,8 +139,16 @@ impl Proposer {
         let exclusive_duration =
             (group.round_trip * EXCLUSIVE_PERIOD_ROUND_TRIPS + EXCLUSIVE_PERIOD_MARGIN) * (1 << doublings);
         let read = ReadLog { log, known_slot: get_slot(&known_head), request_ids: purpose.request_ids.clone() };
-        let request =
-            Prepare { read, ballot, claim, exclusive_duration, target_slot, base_version, needs_exclusive_period };
+        let request = Prepare {
+            read,
+            ballot,
+            claim,
+            exclusive_duration,
+            target_slot,
+            base_version,
+            needs_exclusive_period,
+            links: purpose.links.clone(),
+        };
         let ballot_guard = BallotGuard { environment: &self.environment, group, log, ballot, is_certified: false };
 
         let fast_request = purpose.fast_proposal.as_ref().map(|(proposal, head)| FastAccept {
@@ -255,7 +289,7 @@ impl Proposer {
         let votes: Vec<&Vote> =
             prepared.view.iterate_undecided_votes().filter(|vote| vote.get_position() == next_position).collect();
         let mut usable_votes = Vec::new();
-        for vote in select_counting_votes(&votes) {
+        for vote in select_counting_votes(&votes).into_iter().filter(|vote| !prepared.is_refuted(vote)) {
             let record = &vote.proposal.record;
             match get_key_status(record, &prepared.view.roster, || prepared.control_head.clone()) {
                 KeyStatus::Current | KeyStatus::Listed => usable_votes.push(vote),

@@ -51,15 +51,7 @@ impl Proposer {
             return Ok(known_head);
         }
         // A takeover may be under way at the acceptors whose timers have run out. A ballot completes or excludes it.
-        let purpose = Purpose {
-            log,
-            claim: LeaseClaim::Held(epoch),
-            request_ids: Vec::new(),
-            target_slot: None,
-            base_version: None,
-            needs_exclusive_period: false,
-            fast_proposal: None,
-        };
+        let purpose = Purpose::new(log, LeaseClaim::Held(epoch));
         let prepared = self.prepare_ballot(&purpose, retry).await?;
         if prepared.is_promised
             && let Some(proposal) = self.select_vote(&prepared, retry).await?

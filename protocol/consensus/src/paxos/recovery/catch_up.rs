@@ -43,7 +43,9 @@ impl Recovery {
             let changes = self.acceptor.get_shard(shard).generation_changes.listen();
             let read_flags = |state: &mut GenerationState| (state.is_ready(), state.is_abandoned);
             let Ok((is_ready, false)) = self.acceptor.update_generation(shard, generation, read_flags) else { return };
-            if !is_ready {
+            if is_ready {
+                self.acceptor.request_link_syncs(shard, generation);
+            } else {
                 self.report_stall(shard, false);
             }
             if is_ready || !self.logs.heads.is_current(shard) {
@@ -104,8 +106,10 @@ impl Recovery {
     async fn inherit_state(&self, group: Group) -> Result<(), Rejection> {
         let group = &Group { quorum_size: 1, ..group };
         let changes = &self.acceptor.get_shard(group.shard).generation_changes;
-        self.merge_found_sources(group, || run_until_change(self.find_inheritance_sources(group), changes.listen()))
-            .await?;
+        self.merge_found_sources(group, false, || {
+            run_until_change(self.find_inheritance_sources(group), changes.listen())
+        })
+        .await?;
         self.finish_handover(group.shard, group.generation)
     }
 
@@ -147,7 +151,7 @@ impl Recovery {
             run_until_change(self.find_sources(group, incarnation, absent), select(changes.listen(), absence_change))
                 .await
         };
-        let sources = self.merge_found_sources(group, find_sources).await?;
+        let sources = self.merge_found_sources(group, false, find_sources).await?;
         self.acceptor
             .update_generation(shard, generation, |state| self.finish_catch_up(state, incarnation, &sources))?
     }

@@ -13,11 +13,12 @@ use meshdrive_core::ids::{PeerId, RecordHash, ShardId};
 use meshdrive_core::roster::Roster;
 
 use super::Recovery;
+use super::transfer::find_witnessed_generation;
 use crate::heads::{Pull, PullMode, list_active_acceptors};
 use crate::paxos::acceptor::is_acceptor;
 use crate::paxos::client::batcher::{BATCH_TIMEOUT, compute_resend_period};
 use crate::paxos::messages::epochs::{ReadState, StateReport};
-use crate::paxos::messages::{Rejection, Vote, select_counting_votes};
+use crate::paxos::messages::{Rejection, Vote, Witness, select_counting_votes};
 use crate::paxos::quorum::{Answer, Group, Round};
 
 type State = Answer<StateReport>;
@@ -108,7 +109,7 @@ impl Recovery {
             has_read |= self.history.fill_gaps(shard, source.acceptor, epoch).await?;
             // The source's history has all that the epoch has taken from earlier ones, so the other rows may be undone.
             self.history.delete_records_in_gaps(shard, &mut batch);
-            votes = self.recover_votes(shard, source.value.votes.iter().collect()).await?;
+            votes = self.recover_votes(shard, source.value.votes.iter().collect(), &[]).await?;
         }
         if has_read {
             self.confirm_boot_id(shard, source).await?;
@@ -158,7 +159,12 @@ impl Recovery {
         let read_states = states.iter().filter(|state| read_servers.contains(&state.acceptor));
         try_join_all(read_states.map(|state| self.confirm_boot_id(shard, state))).await?;
         let votes = newest_states.iter().flat_map(|state| &state.value.votes);
-        let votes = self.recover_votes(shard, Vec::from_iter(votes.filter(|vote| self.follows_head(vote)))).await?;
+        let witnesses = Vec::from_iter(newest_states.iter().map(|state| {
+            let generations = state.value.generations.iter().map(|it| (it.generation, it.has_previous_state));
+            Witness { generation: find_witnessed_generation(roster, shard, generations), votes: &state.value.votes }
+        }));
+        let votes =
+            self.recover_votes(shard, votes.filter(|vote| self.follows_head(vote)).collect(), &witnesses).await?;
         self.acceptor.enter_epoch(shard, epoch.id, votes, WriteBatch::default())
     }
 

@@ -38,7 +38,7 @@ impl Recovery {
         let read_source = |acceptor| self.read_votes(old_group, acceptor, RequiredState::Stopped, None);
         let find_sources =
             || async move { Round::new(&self.environment, old_group, read_source).collect_quorum(STEP_TIMEOUT).await };
-        self.merge_found_sources(old_group, find_sources).await?;
+        self.merge_found_sources(old_group, true, find_sources).await?;
         self.finish_handover(old_group.shard, old_group.generation + 1)
     }
 

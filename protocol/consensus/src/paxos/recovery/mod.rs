@@ -124,6 +124,7 @@ impl Recovery {
         self.environment.spawn(self.clone().release_expired_leases());
         self.environment.spawn(self.clone().exchange_incarnations());
         self.environment.spawn(self.clone().repair_history());
+        self.environment.spawn(self.clone().sync_links());
         self.environment.spawn(self.clone().complete_handovers());
         self.environment.spawn(self.clone().request_epochs());
         self.environment.spawn(self.clone().begin_epochs());

@@ -33,9 +33,11 @@ impl Recovery {
     pub(super) async fn merge_found_sources<F: Future<Output = Result<Vec<Source>, Rejection>>>(
         &self,
         group: &Group,
+        is_handover: bool,
         find_sources: impl Fn() -> F,
     ) -> Result<Arc<[Source]>, Rejection> {
-        self.run_transfer(find_sources, |sources| async move { self.merge_sources(group, &sources).await }).await
+        self.run_transfer(find_sources, |sources| async move { self.merge_sources(group, &sources, is_handover).await })
+            .await
     }
 
     /// Runs `transfer` on the result of `find_sources`, and returns the sources with which it has succeeded.

@@ -1,10 +1,11 @@
 //! Quorum sync: brings all heads of a shard on this peer up to date.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join_all, select};
 use futures::{StreamExt, TryStreamExt, stream};
 use meshdrive_core::environment::wait_until;
 use meshdrive_core::ids::ShardId;
@@ -12,6 +13,7 @@ use meshdrive_core::record::LogId;
 
 use super::Recovery;
 use super::transfer::Source;
+use crate::paxos::client::STEP_TIMEOUT;
 use crate::paxos::client::batcher::compute_resend_period;
 use crate::paxos::messages::{Rejection, RequiredState, Vote};
 use crate::paxos::quorum::{Group, Round};
@@ -19,6 +21,10 @@ use crate::paxos::retry::Retry;
 
 /// The most slots of one shard that a task completes at once.
 pub const MAX_CONCURRENT_COMPLETIONS: usize = 64;
+/// A sync for attestations waits for this acceptor's catch-ups, at most this long for each server that it has to ask.
+const LINK_SYNC_DELAY_PER_SERVER: Duration = Duration::from_millis(100);
+/// It then waits this long for the tasks of the generations that have just become ready.
+const LINK_SYNC_BATCH_DELAY: Duration = Duration::from_millis(5);
 
 impl Recovery {
     /// Returns those of `shards` for which this peer now has every record that was certified before this call.
@@ -32,12 +38,38 @@ impl Recovery {
         let resend_period = compute_resend_period(acceptor_count);
         let sync_shard = |&shard| async move {
             let mut retry = Retry::new(&self.environment, &self.metrics, timeout);
+            let start = self.acceptor.link_syncs.begin_sync(&self.roster.get_roster(), shard);
             while let Err(rejection) = self.attempt_sync(shard, resend_period, retry.get_remaining_time()).await {
                 retry.wait_after(rejection).await.ok()?;
             }
+            self.acceptor.link_syncs.finish_sync(shard, start);
             Some(shard)
         };
         join_all(shards.iter().map(sync_shard)).await.into_iter().flatten().collect()
+    }
+
+    /// Returns the shards whose links this acceptor cannot yet attest in all of its generations.
+    pub fn list_unattested_shards(&self) -> Vec<ShardId> {
+        self.acceptor.link_syncs.list_unsynced_shards(&self.roster.get_roster())
+    }
+
+    /// Syncs all shards whenever this acceptor has become ready in a generation, and each one that begins an epoch.
+    pub(super) async fn sync_links(self: Arc<Self>) {
+        loop {
+            let (request, roster) = (self.acceptor.link_syncs.requests.listen(), self.roster.get_roster());
+            if self.list_unattested_shards().is_empty() {
+                select(request, pin!(self.roster.wait_for_version(roster.version + 1))).await;
+                continue;
+            }
+            // Generations begin together, and one round can serve them all.
+            let timeout = LINK_SYNC_DELAY_PER_SERVER * roster.iterate_servers().count() as u32;
+            _ = self.environment.run_with_timeout(timeout, self.wait_for_catch_up()).await;
+            self.environment.sleep(LINK_SYNC_BATCH_DELAY).await;
+            let shards = self.list_unattested_shards();
+            if self.sync_shards(&shards, STEP_TIMEOUT).await.len() < shards.len() {
+                self.environment.sleep(timeout).await;
+            }
+        }
     }
 
     /// Returns when this acceptor has no shard left to catch up on.

@@ -9,12 +9,13 @@ use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use meshdrive_core::certificate::Incarnation;
 use meshdrive_core::content::ContentSource;
-use meshdrive_core::ids::{PeerId, ShardId};
+use meshdrive_core::ids::{Generation, PeerId, ShardId};
+use meshdrive_core::roster::Roster;
 
 use super::{MAX_CONCURRENT_COMPLETIONS, Recovery};
 use crate::heads::Pull;
 use crate::paxos::messages::{
-    Rejection, RequiredState, ShardAction, ShardQuery, ShardReport, Vote, select_counting_votes,
+    Rejection, RequiredState, ShardAction, ShardQuery, ShardReport, Vote, Witness, select_counting_votes,
 };
 use crate::paxos::quorum::{Answer, Group};
 
@@ -86,28 +87,49 @@ impl Recovery {
     }
 
     /// Durably merges the promises, votes, heads and history of `sources` into this acceptor's.
-    pub(super) async fn merge_sources(&self, group: &Group, sources: &[Source]) -> Result<(), Rejection> {
+    ///
+    /// The sources are a stopped quorum if `is_handover`.
+    pub(super) async fn merge_sources(
+        &self,
+        group: &Group,
+        sources: &[Source],
+        is_handover: bool,
+    ) -> Result<(), Rejection> {
         self.copy_heads(group, sources).await?;
         let remote_sources = self.list_remote_sources(sources);
         for source in &remote_sources {
             self.history.fill_gaps(group.shard, source.acceptor, group.epoch).await?;
         }
         self.confirm_sources(group, &remote_sources).await?;
-        let current_sources = sources.iter().filter(|source| source.value.is_current);
-        let votes = self
-            .recover_votes(group.shard, Vec::from_iter(current_sources.flat_map(|source| &source.value.votes)))
-            .await?;
+        let reports = Vec::from_iter(sources.iter().map(|source| &source.value).filter(|report| report.is_current));
+        let roster = self.roster.get_roster();
+        let witnesses = Vec::from_iter(reports.iter().map(|report| {
+            let generations = [(group.generation, report.has_previous_state)].into_iter();
+            Witness { generation: find_witnessed_generation(&roster, group.shard, generations), votes: &report.votes }
+        }));
+        let votes = reports.iter().flat_map(|report| &report.votes);
+        let votes = self.recover_votes(group.shard, votes.collect(), &witnesses).await?;
+        let merged_generation = match is_handover && group.shard != ShardId::ROSTER {
+            true => group.generation + 1,
+            false => witnesses.iter().map(|witness| witness.generation).max().unwrap_or(0),
+        };
         let counter = sources.iter().map(|source| source.value.highest_counter).max().unwrap_or(0);
-        self.merge_votes(group, votes, counter)?;
+        self.merge_votes(group, votes, counter, merged_generation)?;
         Ok(self.environment.database.sync().await?)
     }
 
     /// Returns those of several acceptors' `votes` that may be part of a decision, once this server has their content.
-    pub(super) async fn recover_votes(&self, shard: ShardId, votes: Vec<&Vote>) -> Result<Vec<Vote>, Rejection> {
+    pub(super) async fn recover_votes(
+        &self,
+        shard: ShardId,
+        votes: Vec<&Vote>,
+        witnesses: &[Witness<'_>],
+    ) -> Result<Vec<Vote>, Rejection> {
         let (roster, mut votes_by_position) = (self.roster.get_roster(), BTreeMap::<_, Vec<&Vote>>::new());
         for vote in votes {
             let (log, slot) = vote.get_position();
-            if roster.get_log_shard(log) == shard && slot > self.logs.get_head_slot(log) {
+            let is_refuted = || witnesses.iter().any(|witness| witness.refutes_vote(vote));
+            if roster.get_log_shard(log) == shard && slot > self.logs.get_head_slot(log) && !is_refuted() {
                 votes_by_position.entry((log, slot)).or_default().push(vote);
             }
         }
@@ -128,17 +150,51 @@ impl Recovery {
         stream::iter(votes).map(recover_vote).buffered(MAX_CONCURRENT_COMPLETIONS).try_collect().await
     }
 
-    fn merge_votes(&self, group: &Group, votes: Vec<Vote>, highest_counter: u64) -> Result<(), Rejection> {
-        let (shard, (mut state, _)) = (group.shard, self.acceptor.lock_shard(group.shard));
+    /// Adds `votes`, which have every record that a generation before `merged_generation` may decide.
+    ///
+    /// This acceptor keeps no other record of those generations, and takes none later. It is a [`Witness`] against them.
+    fn merge_votes(
+        &self,
+        group: &Group,
+        votes: Vec<Vote>,
+        highest_counter: u64,
+        merged_generation: Generation,
+    ) -> Result<(), Rejection> {
+        let (shard, (mut state, roster)) = (group.shard, self.acceptor.lock_shard(group.shard));
         self.logs.heads.is_current_in(shard, group.epoch).then_some(()).ok_or(Rejection::Outdated)?;
         let counter = votes.iter().map(|vote| vote.ballot.counter).fold(highest_counter, u64::max);
         state.promises.raise_default_promise(counter);
         self.acceptor.promise_bounds.get_bound(shard).raise_counter(counter);
-        for vote in votes {
-            state.votes.add_vote(vote.clone(), &self.environment);
+        let generations = state.generations.iterate_states().map(|it| (it.generation, it.has_previous_state()));
+        let known_generation =
+            find_witnessed_generation(&roster, shard, generations).max(state.generations.merged_generation);
+        if merged_generation > known_generation {
+            let witness = Witness { generation: merged_generation, votes: &votes };
+            let refuted_votes = state.votes.iterate_votes_after(None).filter(|vote| witness.refutes_vote(vote));
+            for (log, slot) in Vec::from_iter(refuted_votes.map(Vote::get_position)) {
+                if slot > self.logs.get_head_slot(log) {
+                    state.votes.delete_vote((log, slot), &*self.environment.database);
+                }
+            }
+            state.generations.merged_generation = merged_generation;
+        }
+        for vote in votes.into_iter().filter(|vote| vote.ballot.generation >= known_generation) {
+            state.votes.add_vote(vote, &self.environment);
         }
         Ok(())
     }
+}
+
+/// Returns the generation for which an acceptor is a [`Witness`], given whether it has the previous state in each.
+pub fn find_witnessed_generation(
+    roster: &Roster,
+    shard: ShardId,
+    generations: impl Iterator<Item = (Generation, bool)>,
+) -> Generation {
+    let is_witnessed = |&(generation, has_previous_state): &(Generation, bool)| {
+        has_previous_state && shard != ShardId::ROSTER && roster.needs_handover(shard, generation)
+    };
+    generations.filter(is_witnessed).map(|(generation, _)| generation).max().unwrap_or(0)
 }
 
 /// Returns whether both rounds have answers from the same acceptors in the same incarnations.

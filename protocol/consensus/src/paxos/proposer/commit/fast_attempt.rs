@@ -85,6 +85,8 @@ impl<'a> Commit<'a> {
         let Some(prepared) = result? else { return Ok(()) };
         let head = prepared.view.head.as_ref().filter(|head| head.ballot.is_fast() && head.signed == *record);
         proposer.metrics.fast_commits.inc_by(u64::from(head.is_some()));
+        // Each of the 4 voters has attested the links.
+        self.attested_slot = self.attested_slot.max(head.map(|head| head.slot - 1));
         self.state = State::Answered(Box::new(prepared), proposal.clone());
         Ok(())
     }
