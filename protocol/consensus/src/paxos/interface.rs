@@ -123,6 +123,7 @@ impl Draft {
 
 /// What the caller of a commit does next.
 #[derive(Debug)]
+#[expect(clippy::large_enum_variant, reason = "a step is matched at once, and never stored")]
 pub enum Step {
     /// It builds a draft on this state, and proposes that.
     Build(BuildContext),

@@ -8,8 +8,9 @@ use meshdrive_roster::RosterChange;
 
 use super::*;
 use crate::checker::{CheckResult, ensure};
+use crate::cluster::Backup;
 use crate::faults::DiskLosses;
-use crate::observer::{ACCEPT, PREPARE};
+use crate::observer::{ACCEPT, FAST_ACCEPT, PREPARE};
 use crate::plan::ADMIN_PEER;
 
 const SERVER_COUNT: u32 = 11;
@@ -23,11 +24,16 @@ const MOVER: PeerId = PeerId(LINK_ACCEPTORS[0]);
 /// Enough for a handover, a catch-up or a resent request.
 const STEP_DURATION: Duration = Duration::from_secs(4);
 
-/// A drive in which `DIRECTORY/f` and the directory's log have different acceptors.
+/// A drive in which the logs of a file and of the directories above it have different acceptors.
 struct Fleet {
     cluster: Arc<Cluster>,
     simulation: Simulation,
+    /// The top-level directory, which is moved.
     directory: String,
+    /// The file's own directory, whose shard the former grants.
+    parent: String,
+    /// The disks of [`LINK_ACCEPTORS`] before that grant.
+    backups: [Backup; 5],
     file_key: FileKey,
     file_shard: ShardId,
     /// The version of the file before the move.
@@ -43,6 +49,8 @@ struct Outage {
     stale_servers: Vec<u32>,
     /// Whether the file's log gets no classic vote.
     blocks_completion: bool,
+    /// Whether no acceptor can read the state of another.
+    blocks_handovers: bool,
     /// The roster log gets no Prepare from this version on, which keeps a handover open.
     last_roster_version: Option<u64>,
 }
@@ -63,6 +71,7 @@ impl Outage {
                 true
             }
             _ if self.minority.contains(&source) != self.minority.contains(&destination) => true,
+            Method::QUERY_SHARDS => self.blocks_handovers,
             Method::FETCH_HEADS => self.stale_servers.contains(&destination),
             ACCEPT => {
                 self.blocks_completion
@@ -78,32 +87,37 @@ impl Outage {
 
 impl Fleet {
     fn start() -> Self {
+        Self::start_with(Cluster::start)
+    }
+
+    fn start_with(start_cluster: fn(World, Plan) -> Arc<Cluster>) -> Self {
         let simulation = Simulation::new(1);
-        let cluster = Cluster::start(simulation.get_world(), build_plan(build_topology(SERVER_COUNT, 2)));
+        let cluster = start_cluster(simulation.get_world(), build_plan(build_topology(SERVER_COUNT, 3)));
         simulation.run_for(DEFAULT_TIMEOUT);
         let roster = cluster.find_newest_roster();
-        let link_shard = roster.get_directory_shard(DirectoryId::ROOT);
-        let file_shard = ShardId(1 - link_shard.0);
-        let is_in_file_shard = |directory: &String| {
-            let info = simulation.block_on(append_empty(&cluster, WRITER, directory, DEFAULT_TIMEOUT)).unwrap();
-            roster.get_directory_shard(info.file_id.0.directory) == file_shard
-        };
-        let directory = (0..).map(|index| format!("job-{index}")).find(is_in_file_shard).unwrap();
-        let file_key = FileKey::from_bytes([0; 32]);
-        let mut fleet = Self { cluster, simulation, directory, file_key, file_shard, version: 0 };
+        let [link_shard, move_log_shard] =
+            [DirectoryId::ROOT, DirectoryId::INTERNAL].map(|id| roster.get_directory_shard(id));
+        let shards = Vec::from_iter(roster.iterate_shards().map(|(shard, _)| shard));
+        let file_shard = (0..).map(ShardId).find(|shard| ![link_shard, move_log_shard].contains(shard)).unwrap();
         // Within the repair delay, no shard moves back to a server that has been its acceptor.
         for acceptors in [FILE_ACCEPTORS, [6, 7, 8, 9, SPARE_SERVER], LINK_ACCEPTORS] {
-            fleet.begin_generation(ADMIN_PEER, &[ShardId::ROSTER, link_shard, file_shard], &acceptors);
+            begin_generation(&simulation, &cluster, ADMIN_PEER, &shards, &acceptors);
         }
-        fleet.begin_generation(ADMIN_PEER, &[file_shard], &FILE_ACCEPTORS);
-        for _ in 0..2 {
-            fleet.simulation.run_for(DEFAULT_TIMEOUT);
-            let save = append_empty(&fleet.cluster, WRITER, &fleet.directory, DEFAULT_TIMEOUT);
-            let info = fleet.simulation.block_on(save).unwrap();
-            (fleet.file_key, fleet.version) = (info.file_id.0, info.version);
-        }
-        fleet.simulation.run_for(DEFAULT_TIMEOUT);
-        fleet
+        begin_generation(&simulation, &cluster, ADMIN_PEER, &[file_shard], &FILE_ACCEPTORS);
+        let save_file = |directory: &str| {
+            let info = simulation.block_on(append_empty(&cluster, WRITER, directory, DEFAULT_TIMEOUT)).unwrap();
+            simulation.run_for(STEP_DURATION);
+            info
+        };
+        let create_directory = |prefix: &str, shard| {
+            let is_in_shard = |path: &String| roster.get_directory_shard(save_file(path).file_id.0.directory) == shard;
+            (0..).map(|index| format!("{prefix}{index}")).find(is_in_shard).unwrap()
+        };
+        let directory = create_directory("job-", link_shard);
+        let backups = LINK_ACCEPTORS.map(|server| cluster.create_backup(PeerId(server)));
+        let parent = create_directory(&format!("{directory}/"), file_shard);
+        let VersionInfo { file_id, version, .. } = save_file(&parent);
+        Self { cluster, simulation, directory, parent, backups, file_key: file_id.0, file_shard, version }
     }
 
     fn get_file_shard(&self) -> Shard {
@@ -114,27 +128,8 @@ impl Fleet {
         self.cluster.find_newest_roster().version
     }
 
-    /// Has `peer` give `shards` the next generation, once their last handover is complete.
-    fn begin_generation(&self, peer: PeerId, shards: &[ShardId], acceptors: &[u32]) {
-        let acceptors = Vec::from_iter(acceptors.iter().copied().map(PeerId));
-        let get_boot_id = |&server: &PeerId| (server, self.cluster.get_services(server).unwrap().environment.boot_id);
-        let set = AcceptorSet { boot_ids: acceptors.iter().map(get_boot_id).collect(), acceptors };
-        let change = RosterChange::BeginGenerations(shards.iter().map(|&shard| (shard, set.clone())).collect());
-        let services = self.cluster.get_services(peer).unwrap();
-        let request = CommitRequest {
-            log: LogId::Roster,
-            request_id: RequestId(services.environment.generate_bytes()),
-            batched_request_ids: Vec::new(),
-            claim: LeaseClaim::Ignored,
-            timeout: DEFAULT_TIMEOUT,
-        };
-        let build_draft = |_: &_| services.roster.validate_change(&change).map(|_| Draft::Control(change.encode()));
-        let commit_change = || services.consensus.proposer.commit_with(request.clone(), build_draft);
-        let is_committed = (0..10).any(|attempt| {
-            self.simulation.run_for(STEP_DURATION * attempt.min(1));
-            self.simulation.block_on(commit_change()).is_ok()
-        });
-        assert!(is_committed, "shards {shards:?} get no generation");
+    fn replace_file_acceptors(&self, acceptors: &[u32]) {
+        begin_generation(&self.simulation, &self.cluster, MOVER, &[self.file_shard], acceptors);
     }
 
     fn set_outage(&self, outage: &Outage) {
@@ -156,9 +151,13 @@ impl Fleet {
     /// Has the writer append to the old path, and give up soon.
     fn write_through_old_path(&self, outage: &Outage) {
         self.set_outage(outage);
+        self.attempt_write();
+    }
+
+    fn attempt_write(&self) {
         let lease = &self.cluster.get_services(WRITER).unwrap().consensus.roster_lease.clone();
         lease.extend_lease(1, lease.read_clocks(), DEFAULT_TIMEOUT);
-        _ = self.simulation.block_on(append_empty(&self.cluster, WRITER, &self.directory, STEP_DURATION / 8));
+        _ = self.simulation.block_on(append_empty(&self.cluster, WRITER, &self.parent, STEP_DURATION / 8));
     }
 
     /// Lets only `quorum` decide the open slots, ends all faults, and checks that the moved file is unchanged.
@@ -167,7 +166,11 @@ impl Fleet {
         (0..2).for_each(|_| self.run_step(&Outage { minority: minority.clone(), ..outage.clone() }));
         self.simulation.clear_message_filter();
         self.simulation.run_for(DEFAULT_TIMEOUT * 2);
-        let reader = self.cluster.get_services(MOVER).unwrap().consensus.reader.clone();
+        self.check_version()
+    }
+
+    fn check_version(&self) -> CheckResult {
+        let reader = self.cluster.get_services(PeerId(FILE_ACCEPTORS[1])).unwrap().consensus.reader.clone();
         let state = self.simulation.block_on(reader.read_latest(LogId::File(self.file_key), DEFAULT_TIMEOUT));
         let version = state.unwrap().head.unwrap().get_version();
         ensure!(
@@ -193,6 +196,29 @@ impl Fleet {
         self.cluster.stop_peer(PeerId(server), World::cut_power);
         self.cluster.start_peer(PeerId(server));
     }
+}
+
+/// Has `peer` give `shards` the next generation, once their last handover is complete.
+fn begin_generation(simulation: &Simulation, cluster: &Cluster, peer: PeerId, shards: &[ShardId], acceptors: &[u32]) {
+    let acceptors = Vec::from_iter(acceptors.iter().copied().map(PeerId));
+    let get_boot_id = |&server: &PeerId| (server, cluster.get_services(server).unwrap().environment.boot_id);
+    let set = AcceptorSet { boot_ids: acceptors.iter().map(get_boot_id).collect(), acceptors };
+    let change = RosterChange::BeginGenerations(shards.iter().map(|&shard| (shard, set.clone())).collect());
+    let services = cluster.get_services(peer).unwrap();
+    let request = CommitRequest {
+        log: LogId::Roster,
+        request_id: RequestId(services.environment.generate_bytes()),
+        batched_request_ids: Vec::new(),
+        claim: LeaseClaim::Ignored,
+        timeout: DEFAULT_TIMEOUT,
+    };
+    let build_draft = |_: &_| services.roster.validate_change(&change).map(|_| Draft::Control(change.encode()));
+    let commit_change = || services.consensus.proposer.commit_with(request.clone(), build_draft);
+    let is_committed = (0..10).any(|attempt| {
+        simulation.run_for(STEP_DURATION * attempt.min(1));
+        simulation.block_on(commit_change()).is_ok()
+    });
+    assert!(is_committed, "shards {shards:?} get no generation");
 }
 
 async fn append_empty(cluster: &Cluster, peer: PeerId, directory: &str, timeout: Duration) -> DriveResult<VersionInfo> {
@@ -229,7 +255,7 @@ fn write_after_two_moves_without_the_same_acceptors_is_not_decided() {
     fleet.simulation.clear_message_filter();
     for _ in 0..2 {
         fleet.simulation.run_for(STEP_DURATION);
-        fleet.simulation.block_on(append_empty(&fleet.cluster, WRITER, &fleet.directory, DEFAULT_TIMEOUT)).unwrap();
+        fleet.simulation.block_on(append_empty(&fleet.cluster, WRITER, &fleet.parent, DEFAULT_TIMEOUT)).unwrap();
     }
     let fleet = Fleet { version: fleet.version + 2, ..fleet };
     fleet.simulation.run_for(STEP_DURATION);
@@ -265,7 +291,7 @@ fn next_generation_inherits_no_write_that_followed_the_move() {
     fleet.leave_two_stale_votes();
     let outage = Outage { minority: vec![SPARE_SERVER], blocks_completion: true, ..Outage::default() };
     fleet.run_step(&outage);
-    fleet.begin_generation(MOVER, &[fleet.file_shard], &[0, 1, 2, 3, SPARE_SERVER]);
+    fleet.replace_file_acceptors(&[0, 1, 2, 3, SPARE_SERVER]);
     (0..2).for_each(|_| fleet.run_step(&outage));
     fleet.run_step(&Outage { minority: vec![2, 3, 4], ..outage });
     assert_eq!(fleet.check_file([0, 1, SPARE_SERVER], Outage::default()), Ok(()));
@@ -287,7 +313,7 @@ fn new_acceptor_that_has_missed_the_move_does_not_attest() {
     let outage = Outage { stale_servers: stale_servers.clone(), ..Outage::default() };
     fleet.move_directory(&Outage::from_minority(&stale_servers));
     fleet.set_outage(&outage);
-    fleet.begin_generation(MOVER, &[fleet.file_shard], &[0, 1, 2, 3, SPARE_SERVER]);
+    fleet.replace_file_acceptors(&[0, 1, 2, 3, SPARE_SERVER]);
     fleet.run_step(&outage);
     fleet.write_through_old_path(&Outage { minority: quorum.to_vec(), ..outage.clone() });
     assert_eq!(fleet.check_file(quorum, outage), Ok(()));
@@ -308,4 +334,42 @@ fn acceptors_that_have_lost_the_fence_in_a_restart_do_not_attest() {
     }
     fleet.write_through_old_path(&Outage { minority: vec![0, 1, 2], ..outage.clone() });
     assert_eq!(fleet.check_file([0, 1, 2], outage), Ok(()));
+}
+
+#[test]
+fn move_waits_for_the_handover_of_a_granted_shard() {
+    let fleet = Fleet::start();
+    let open_handover = Outage { last_roster_version: Some(fleet.get_roster_version() + 1), ..Outage::default() };
+    let outage = Outage { minority: vec![0, 1], blocks_handovers: true, ..open_handover.clone() };
+    fleet.set_outage(&outage);
+    if fleet.simulation.block_on(move_directory(&fleet.cluster, MOVER, &fleet.directory, "archive")).is_ok() {
+        fleet.write_through_old_path(&outage);
+    }
+    assert_eq!(fleet.check_file([0, 1, 2], open_handover), Ok(()));
+}
+
+#[test]
+fn move_after_a_restore_reaches_the_acceptors_whose_grant_is_undone() {
+    let fleet = Fleet::start_with(|world, plan| Cluster::start_for_restores(world, plan).0);
+    // Only a fence tells the other servers of the new epoch, and nothing tells the writer.
+    let mut has_fence = false;
+    fleet.simulation.set_message_filter(move |message| {
+        has_fence |= message.method == Method::FENCE_SHARDS;
+        let peers = [message.source, message.destination];
+        let is_delivered = match message.method {
+            Method::HEARTBEAT | Method::PING | FAST_ACCEPT => true,
+            _ if peers.contains(&WRITER) => peers == [WRITER; 2],
+            Method::FENCE_SHARDS | Method::PULL_ROSTER if has_fence => true,
+            _ => LINK_ACCEPTORS.contains(&peers[0].0) == LINK_ACCEPTORS.contains(&peers[1].0),
+        };
+        if is_delivered { Verdict::Deliver } else { Verdict::Drop }
+    });
+    for (server, backup) in LINK_ACCEPTORS.map(PeerId).into_iter().zip(fleet.backups.clone()) {
+        fleet.cluster.restore_backup(server, Some(backup), false);
+        fleet.cluster.start_peer(server);
+    }
+    fleet.simulation.run_for(DEFAULT_TIMEOUT * 3);
+    fleet.simulation.block_on(move_directory(&fleet.cluster, MOVER, &fleet.directory, "archive")).unwrap();
+    fleet.attempt_write();
+    assert_eq!(fleet.check_version(), Ok(()));
 }

@@ -186,7 +186,7 @@ impl<'a> Commit<'a> {
         (self.links, self.attested_slot) = (links, None);
     }
 
-    /// Returns `None` unless a quorum has attested the links. Otherwise it did so after the returned slot was decided.
+    /// Returns `None` unless attestations have confirmed the links. Otherwise they did so after the returned slot was decided.
     pub fn get_attested_slot(&self) -> Option<Slot> {
         self.attested_slot.filter(|_| !self.links.is_empty())
     }

@@ -30,12 +30,14 @@ const MAX_DELAY_FACTOR: u32 = 16;
 /// The shards that this peer has fenced since the roster version that began the newest epoch.
 pub(super) type EpochFences = Mutex<(RosterVersion, BTreeSet<ShardId>)>;
 
+/// Why a generation is not fenced yet, and its attesters that are overdue although a quorum has answered.
+type Obstacle = (Rejection, Vec<PeerId>);
+
 /// One call of [`Proposer::fence_shards`].
 struct FenceCall<'a> {
     proposer: &'a Proposer,
     batcher: Arc<RequestBatcher<Fence>>,
-    /// Why each generation is not fenced yet, with its attesters that are overdue although a quorum has answered.
-    obstacles: Mutex<BTreeMap<(ShardId, Generation), (Rejection, Vec<PeerId>)>>,
+    obstacles: Mutex<BTreeMap<(ShardId, Generation), Obstacle>>,
 }
 
 impl Proposer {

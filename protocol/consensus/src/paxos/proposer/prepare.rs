@@ -76,11 +76,13 @@ impl Prepared<'_> {
         !matches!(self.view.log, LogId::File(_)) || self.view.answers.iter().all(is_closed)
     }
 
-    /// Returns `None` unless a quorum has attested the links. Otherwise it did so after the returned slot was decided.
+    /// Returns `None` unless the answers confirm the links. Otherwise they did so after the returned slot was decided.
+    ///
+    /// A quorum is still active, so no later generation has been fenced. In this one, a fence misses at most one attester.
     pub fn find_attested_slot(&self) -> Option<Slot> {
         let attesting_views = self.view.answers.iter().map(|answer| &answer.value).filter(|view| view.has_attested);
         let head_slots = Vec::from_iter(attesting_views.map(|view| view.head_slot.max(self.view.known_slot)));
-        head_slots.iter().copied().min().filter(|_| head_slots.len() >= self.ballot_guard.group.quorum_size)
+        head_slots.iter().copied().min().filter(|_| head_slots.len() >= self.ballot_guard.group.quorum_size.min(2))
     }
 
     /// Returns whether an answer shows that `vote` can be part of no decision.
