@@ -37,18 +37,24 @@ read_remote_file() {
     MESHDRIVE_DATA_DIR=$MESHDRIVE_CLUSTER_DIR/laptop-1 "$binary" cat --consistency latest "$1"
 }
 
+save_as_colleague() {
+    seq "$2" | MESHDRIVE_DATA_DIR=$MESHDRIVE_CLUSTER_DIR/laptop-1 "$binary" put --force - "$1"
+    "$binary" ls --consistency latest "$1"
+}
+
 wait_for_version() {
     curl -fsS --unix-socket "$MESHDRIVE_CLUSTER_DIR/laptop-1/api.sock" "http://localhost/v1/files/$1?min_version=$2"
 }
 
-# measure_task NAME RUN_COUNT OPERATION_COUNT SCRIPT [CHECK]: prints the cost of one of the operations that each run of
-# SCRIPT makes. $run is the number of the run.
+# measure_task NAME RUN_COUNT OPERATION_COUNT SCRIPT [CHECK [PREPARATION]]: prints the cost of one of the operations that
+# each run of SCRIPT makes. $run is the number of the run.
 # shellcheck disable=SC2034
 measure_task() {
     [[ $1 =~ $task_pattern ]] || return 0
     local run start_time durations=() record_count
     record_count=$(count_records)
     for run in $(seq "$2"); do
+        eval "${6:-}" > /dev/null
         start_time=$(date +%s%N)
         eval "$4" > /dev/null
         durations+=($(($(date +%s%N) - start_time)))
@@ -87,6 +93,10 @@ printf '%-44s%10s%10s%10s\n' 'Round trips and records' median worst records
 {
     measure_task 'mount: overwrite' $repeat_count 1 'echo $run > drive/$site/overwrite' \
         '[ "$(read_remote_file $site/overwrite)" = $run ]'
+    measure_task "mount: overwrite a colleague's unread file" 3 1 'echo $run > drive/$site/unread-$run' '' \
+        'save_as_colleague $site/unread-$run 1; save_as_colleague $site/unread-$run 2'
+    measure_task "mount: overwrite after a colleague's turn" 3 1 'echo 0 | cat local - > drive/$site/turns' '' \
+        'save_as_colleague $site/turns $run; save_as_colleague $site/turns 1$run; cp drive/$site/turns local'
     measure_task 'mount: sed -i' $repeat_count 1 'sed -i s/.*/$run/ drive/$site/sed' \
         '[ "$(read_remote_file $site/sed)" = $run ]'
     measure_task 'mount: cp -r, each file' 3 $file_count 'cp -r source drive/$site/cp-$run' \
@@ -113,6 +123,8 @@ printf '%-44s%10s%10s%10s\n' 'Round trips and records' median worst records
         'cp source/aa drive/$site/new-$run; wait_for_version $site/new-$run 1'
     measure_task 'WebDAV: overwrite' $repeat_count 1 'echo $run > local; call_http dav/$site/dav -T local' \
         '[ "$(read_remote_file $site/dav)" = $run ]'
+    measure_task "WebDAV: overwrite after a colleague's turn" 3 1 'echo 0 >> local; call_http dav/$site/dav-turns -T local' '' \
+        'save_as_colleague $site/dav-turns $run; save_as_colleague $site/dav-turns 1$run; call_http dav/$site/dav-turns > local'
     measure_task 'WebDAV: new file' $repeat_count 1 'call_http dav/$site/dav-new-$run -T source/aa'
     measure_task 'WebDAV: new directory' $repeat_count 1 'call_http dav/$site/dav-directory-$run -X MKCOL'
     measure_task 'WebDAV: rename' $repeat_count 1 \

@@ -113,6 +113,13 @@ impl Session {
         allow_missing(self.get_info_for_write(path, options).await)
     }
 
+    /// Returns the version of `path` that this peer exposes now, or `None` unless it has one that it can read.
+    ///
+    /// A write on it needs no quorum read first. After [`is_outdated_prediction`], the caller asks a quorum and repeats it.
+    pub async fn predict_version(&self, path: &DrivePath) -> Option<VersionInfo> {
+        self.drive.get_info(path, ReadOptions { timeout: self.timeout, ..ReadOptions::default() }).await.ok()
+    }
+
     /// Waits for a peer that is catching up or overloaded as long as the write that follows would.
     pub async fn get_info_for_write(&self, path: &DrivePath, options: ReadOptions) -> DriveResult<VersionInfo> {
         retry_write(self.create_write_options(path, None), |_| self.drive.get_info(path, options)).await
@@ -157,6 +164,12 @@ impl Session {
 /// Returns whether the peer is ready, or would be if the servers had free space. It then reads and deletes as usual.
 pub fn is_ready_except_for_space(status: &Status) -> bool {
     status.ready || status.problems.iter().any(|problem| problem.code == "no_space")
+}
+
+/// Returns whether a write on the version that this peer exposes has failed because that may not be the newest one.
+pub fn is_outdated_prediction(error: &anyhow::Error) -> bool {
+    use DriveError::{NotFound, PathConflict, PreconditionRequired, StaleVersion};
+    matches!(error.downcast_ref(), Some(NotFound { .. } | PathConflict(_) | PreconditionRequired(_) | StaleVersion(_)))
 }
 
 /// Turns `not_found` into `None`.

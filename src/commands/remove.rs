@@ -18,7 +18,7 @@ use meshdrive_core::path::DrivePath;
 use crate::arguments::{parse_drive_path, parse_version};
 use crate::base_versions::BaseVersionStore;
 use crate::failure::{EXIT_UNAVAILABLE, Failures, create_usage_error};
-use crate::session::Session;
+use crate::session::{Session, is_outdated_prediction};
 use crate::terminal::print_diagnostic;
 use crate::transfer::batch::{BatchOptions, Outcome};
 use crate::transfer::units::group_by_unit;
@@ -47,6 +47,14 @@ pub async fn remove_paths(session: &Session, arguments: RemoveArguments) -> Resu
         bail!(create_usage_error("the root directory cannot be removed"));
     }
     let bases = session.open_base_versions().await?;
+    if let ([path], false, None) = (&arguments.paths[..], arguments.recursive, arguments.base)
+        && let Some(file) = session.predict_version(path).await.filter(|info| info.kind == FileKind::File)
+    {
+        match delete_files(session, &bases, &[(path.clone(), Some(file.etag))]).await {
+            Err(error) if is_outdated_prediction(&error) => {}
+            result => return print_deletions(session, result?),
+        }
+    }
     let mut failures = Failures::new(session.format);
     // Everything is looked up before the first deletion, so that a version saved meanwhile is not deleted.
     let roots = if arguments.recursive { &arguments.paths[..] } else { &[] };
@@ -73,13 +81,18 @@ pub async fn remove_paths(session: &Session, arguments: RemoveArguments) -> Resu
     let is_sidecar = |database: &Removal, other: &Removal, _| database.is_file() && other.is_file();
     for unit in group_by_unit(removals, |removal| &removal.path, is_sidecar) {
         for result in remove_unit(session, &bases, &arguments, unit).await {
-            for tombstone in failures.check_result(result).unwrap_or_default() {
-                let text = format!("deleted {} in version {}", tombstone.path, tombstone.version);
-                session.format.print_result(&tombstone, text)?;
-            }
+            print_deletions(session, failures.check_result(result).unwrap_or_default())?;
         }
     }
     failures.into_result()
+}
+
+fn print_deletions(session: &Session, tombstones: Vec<VersionInfo>) -> Result<()> {
+    for tombstone in tombstones {
+        let text = format!("deleted {} in version {}", tombstone.path, tombstone.version);
+        session.format.print_result(&tombstone, text)?;
+    }
+    Ok(())
 }
 
 /// One argument as it was when the command started.

@@ -5,6 +5,8 @@
 
 use std::time::Duration;
 
+use meshdrive_client::ignore_absence;
+use meshdrive_core::ids::DirectoryId;
 use meshdrive_core::interface::{Consistency, Drive, DriveError, DriveResult, Etag, FileId, ReadOptions};
 use meshdrive_core::path::{DrivePath, PathError};
 
@@ -18,6 +20,7 @@ pub enum Ancestor {
     Subdirectory {
         path: DrivePath,
         etag: Etag,
+        id: Option<DirectoryId>,
     },
     /// `entry_id` is the `file_id` of any entry that was recorded directly below it.
     Root {
@@ -35,20 +38,34 @@ impl Ancestor {
     pub fn find(roots: &Roots, tree: &Tree, key: &str, root_entry_id: Option<FileId>) -> Result<Self, PathError> {
         let directories = iterate_ancestors(key).filter_map(|key| Some((key, tree.get_node(key).remote.as_ref()?)));
         Ok(match directories.last() {
-            Some((key, remote)) => Self::Subdirectory { path: roots.get_remote_path(tree, key)?, etag: remote.etag },
+            Some((key, remote)) => Self::Subdirectory {
+                path: roots.get_remote_path(tree, key)?,
+                etag: remote.etag,
+                id: remote.directory_id.as_ref().and_then(|id| id.parse().ok()),
+            },
             None => Self::Root { path: roots.remote.clone(), entry_id: root_entry_id },
         })
     }
 
+    /// Returns the precondition by which the creation of `entry_path` checks the directory itself, if that is its parent.
+    pub fn find_parent_id(&self, entry_path: &DrivePath) -> Option<DirectoryId> {
+        let (path, id) = match self {
+            Self::Subdirectory { path, id, .. } => (path, *id),
+            Self::Root { path, entry_id } => (path, entry_id.map(FileId::get_directory)),
+        };
+        id.filter(|_| entry_path.split_last().is_some_and(|(parent, _)| parent.fold() == path.fold()))
+    }
+
     /// Asks a quorum, and fails with [`DriveError::NotFound`] unless the directory is still at its path.
     pub async fn confirm_location(&self, drive: &dyn Drive, timeout: Duration) -> DriveResult<()> {
+        let options = ReadOptions { consistency: Consistency::Latest, timeout, ..ReadOptions::default() };
         let (path, is_confirmed) = match self {
-            Self::Subdirectory { path, etag } => {
-                let options = ReadOptions { consistency: Consistency::Latest, timeout, ..ReadOptions::default() };
-                (path, drive.get_info(path, options).await?.etag == *etag)
-            }
+            Self::Subdirectory { path, etag, .. } => (path, drive.get_info(path, options).await?.etag == *etag),
             Self::Root { path, entry_id: Some(entry_id) } if !path.is_root() => {
-                (path, drive.locate_file(*entry_id, timeout).await?.fold() == path.fold())
+                let id = ignore_absence(drive.get_info(path, options).await)?.and_then(|root| root.directory_id);
+                // A removed directory still has its path. That search takes a round trip for each directory above it.
+                let is_present = id == Some(entry_id.get_directory().to_string());
+                (path, is_present || drive.locate_file(*entry_id, timeout).await?.fold() == path.fold())
             }
             Self::Root { .. } => return Ok(()),
         };

@@ -15,7 +15,8 @@ use meshdrive_client::{
     Evidence, SaveDecision, SavePlan, advance_base, decide_save, retry_write, write_on_same_content,
 };
 use meshdrive_core::interface::{
-    Attributes, BaseKind, Drive, DriveError, FileKind, FileSetPart, PartChange, VersionInfo, WriteMode, WriteOptions,
+    Attributes, BaseKind, Drive, DriveError, Etag, FileKind, FileSetPart, PartChange, VersionInfo, WriteMode,
+    WriteOptions,
 };
 use meshdrive_core::path::DrivePath;
 
@@ -29,7 +30,7 @@ use super::secrets::Secrets;
 use crate::base_versions::{BaseVersion, BaseVersionStore};
 use crate::copy_records::{ContentDigest, CopyRecord, CopyRecords, Modes};
 use crate::failure::create_usage_error;
-use crate::session::{Session, allow_missing};
+use crate::session::{Session, allow_missing, is_outdated_prediction};
 use crate::terminal::print_diagnostic;
 
 pub const SECRET_REASON: &str = "it is a private key or token of meshdrive";
@@ -81,7 +82,19 @@ struct Upload<'a> {
 impl Uploader<'_> {
     /// Saves one file.
     pub async fn upload_file(&self, item: &UploadItem) -> Result<VersionInfo> {
-        self.save_content(&mut self.prepare_upload(item, self.open_named_file(item).await?).await?).await
+        let mut copy = self.open_named_file(item).await?;
+        if matches!(self.policy, BasePolicy::Newest)
+            && let Some(predicted) = self.session.predict_version(&item.remote_path).await
+        {
+            let mut upload = self.prepare_upload_on(item, copy, Some(predicted.etag)).await?;
+            match self.save_content(&mut upload).await {
+                Err(error) if is_outdated_prediction(&error) => {}
+                result => return result,
+            }
+            let Upload { content, recorded_base, is_older_copy, .. } = upload;
+            copy = OpenCopy { content, recorded_base, is_older_copy };
+        }
+        self.save_content(&mut self.prepare_upload(item, copy).await?).await
     }
 
     /// Saves one file, unless it has not changed since it was fetched or saved, or the drive has the same bytes.
@@ -313,6 +326,16 @@ impl Uploader<'_> {
     }
 
     async fn prepare_upload<'a>(&self, item: &'a UploadItem, copy: OpenCopy) -> Result<Upload<'a>> {
+        self.prepare_upload_on(item, copy, None).await
+    }
+
+    /// With [`BasePolicy::Newest`], `predicted_etag` takes the place of a quorum read.
+    async fn prepare_upload_on<'a>(
+        &self,
+        item: &'a UploadItem,
+        copy: OpenCopy,
+        predicted_etag: Option<Etag>,
+    ) -> Result<Upload<'a>> {
         let (UploadItem { local_path, remote_path, is_symlink }, OpenCopy { content, recorded_base, is_older_copy }) =
             (item, copy);
         let hash = content.compute_hash().await?.into();
@@ -340,6 +363,7 @@ impl Uploader<'_> {
         let base_etag = match self.policy {
             BasePolicy::Remembered => base.as_ref().map(|base| base.etag),
             BasePolicy::Version(version) => Some(self.session.get_version(remote_path, Some(version)).await?.etag),
+            BasePolicy::Newest if predicted_etag.is_some() => predicted_etag,
             BasePolicy::Newest => {
                 allow_missing(self.session.get_replaced_version(remote_path).await)?.map(|info| info.etag)
             }

@@ -1,7 +1,9 @@
 //! The promises of the drive, as the mount keeps them.
 
-use std::fs::File;
+use std::fs::{File, Permissions};
 use std::io::{Read, Write};
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::Result;
 
@@ -187,4 +189,29 @@ async fn stale_save_is_refused_after_a_restart_of_the_mount() -> Result<()> {
     assert_eq!(stale_editor.wait_for_exit_code().await?, Some(1));
     assert_eq!(ben.run_script("meshdrive cat --consistency latest plan").await?, "ben");
     ana.run_script(editor).await.map(drop)
+}
+
+#[tokio::test]
+#[ignore = "needs FUSE"]
+async fn attributes_of_a_temporary_file_are_saved_by_its_rename_or_fsync_or_else_by_themselves() -> Result<()> {
+    let (_fleet, ana, ben) = launch_mounted_drive().await?;
+    let create_file = |name: &str| -> Result<_> {
+        let path = ana.get_path(&format!("drive/{name}"));
+        File::create_new(&path)?.write_all(b"content")?;
+        std::fs::set_permissions(&path, Permissions::from_mode(0o751))?;
+        File::open(&path)?.set_modified(UNIX_EPOCH + Duration::from_secs(5))?;
+        assert_eq!(path.metadata()?.mode() & 0o777, 0o751);
+        Ok(path)
+    };
+    let describe = |name| format!("meshdrive log --json --consistency latest {name} | tail -1");
+    let check = |name| format!("{} | grep '\"mode\":489' | grep '\"modified_ns\":5000000000'", describe(name));
+    std::fs::rename(create_file(".renamed")?, ana.get_path("drive/plan"))?;
+    ben.run_script(&check("plan")).await?;
+    assert_eq!(ben.collect_field(&describe("plan"), "moved_from").await?, [".renamed"]);
+    File::open(create_file(".synced")?)?.sync_all()?;
+    ben.run_script(&check(".synced")).await?;
+    create_file("visible")?;
+    ben.run_script(&check("visible")).await?;
+    create_file(".left")?;
+    ben.retry_script(&check(".left")).await.map(drop)
 }

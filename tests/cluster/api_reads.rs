@@ -197,7 +197,7 @@ async fn a_parameter_or_condition_that_would_be_ignored_is_refused() -> Result<(
     let append =
         writer.append("directory/file", "X").with_header("If-Unmodified-Since", "Sat, 01 Jan 2000 00:00:00 GMT");
     assert_problem(append.await, 400, "invalid_request");
-    let rename = writer.move_path("directory/file", &etag, "other", None).with_header("Meshdrive-Mode", "600");
+    let rename = writer.move_path("directory/file", &etag, "other", None).with_header("Meshdrive-Symlink", "true");
     assert_problem(rename.await, 400, "invalid_request");
     assert_eq!(read_latest(&writer, "directory/file").await?, "text");
     Ok(())

@@ -11,10 +11,10 @@ use futures::{StreamExt, stream};
 use jiff::{SignedDuration, Timestamp};
 use meshdrive_core::ids::FileKey;
 use meshdrive_core::interface::{
-    Attributes, Body, ChangeFilter, ChangeList, DirectoryPage, Drive, DriveError, DriveResult, DriveSpace, DriveStream,
-    FileId, FileKind, FileReader, FileSetPart, HistoryPage, LeaseGrant, LeaseHolder, MoveRequest, NamePattern,
-    PageRequest, PinStatus, ReadOptions, SearchResult, TreeMark, TreeUsage, VersionInfo, VersionRef, VersionStatus,
-    WriteMode, WriteOptions,
+    Body, ChangeFilter, ChangeList, DirectoryPage, Drive, DriveError, DriveResult, DriveSpace, DriveStream, FileId,
+    FileKind, FileReader, FileSetPart, HistoryPage, LeaseGrant, LeaseHolder, MoveRequest, NamePattern, PageRequest,
+    PinStatus, ReadOptions, SearchResult, TreeMark, TreeUsage, VersionInfo, VersionRef, VersionStatus, WriteMode,
+    WriteOptions,
 };
 use meshdrive_core::path::DrivePath;
 use reqwest::Method;
@@ -112,7 +112,7 @@ impl Drive for HttpDrive {
 
     async fn move_entry(&self, request: MoveRequest, options: WriteOptions) -> DriveResult<VersionInfo> {
         let call = Call::new(self, Method::POST, "/v1/moves").with_json(&request);
-        let attributes = Attributes { base: options.attributes.base, ..Attributes::default() };
+        let attributes = options.attributes.select_for_move();
         let options = WriteOptions { lease_epoch: None, releases_lease: false, attributes, ..options };
         call.with_write_options(options)?.receive_json().await
     }

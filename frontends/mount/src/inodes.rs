@@ -111,6 +111,11 @@ impl Writer {
         self.change_key.is_some()
     }
 
+    /// Returns whether there is neither a lease nor a change, as after the last `close`.
+    pub fn is_idle(&self) -> bool {
+        self.lease.is_none() && !self.has_changes()
+    }
+
     /// Returns whether the store of unsaved edits has every change.
     pub fn is_kept(&self) -> bool {
         self.kept_edit.as_ref().is_some_and(|edit| Some(&edit.idempotency_key) == self.change_key.as_ref())
@@ -153,6 +158,10 @@ pub struct InodeState {
     pub is_detached: bool,
     /// Whether the only process that had the file open has deleted it, and so expects no save of its changes.
     pub is_scratch_file: bool,
+    /// Whether the file was created with `O_EXCL` under the hidden name that it still has.
+    pub is_temporary: bool,
+    /// Whether `metadata` may have a mode or a time that `saved` lacks, although the file has no pending changes.
+    pub has_deferred_attributes: bool,
     /// Whether the lock of the writer is held only by an `open` that waits for the lease.
     pub is_awaiting_lease: bool,
     /// The unsaved edit as which a failed rename has kept this file. A repetition keeps no second copy.
@@ -175,6 +184,8 @@ impl InodeState {
             metadata,
             is_detached: false,
             is_scratch_file: false,
+            is_temporary: false,
+            has_deferred_attributes: false,
             is_awaiting_lease: false,
             kept_copy: None,
             has_other_serial_numbers: false,
@@ -263,7 +274,7 @@ impl Inode {
 
     pub fn set_saved_version(&self, version: VersionInfo) {
         let mut state = self.state.lock();
-        state.metadata = Metadata::from(&version);
+        (state.metadata, state.has_deferred_attributes) = (Metadata::from(&version), false);
         state.saved = Some(Arc::new(VersionInfo { replicas: Vec::new(), ..version }));
     }
 

@@ -39,7 +39,7 @@ use fuser::{Config, MountOption, Session, SessionUnmounter};
 use meshdrive_client::{HttpDrive, Interface};
 use meshdrive_core::interface::Administration;
 use tokio::task::JoinHandle;
-use tokio_util::task::AbortOnDropHandle;
+use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 pub use unsaved::units::RetryBase;
 pub use unsaved::{UnsavedEdit, UnsavedStore};
 
@@ -47,6 +47,7 @@ pub use unsaved::{UnsavedEdit, UnsavedStore};
 pub struct Mount {
     unmounter: SessionUnmounter,
     session: JoinHandle<std::io::Result<()>>,
+    deferred_saves: TaskTracker,
     _cache_invalidation: AbortOnDropHandle<()>,
 }
 
@@ -91,6 +92,7 @@ impl Mount {
         ];
         let mut session = Session::new(adapter, &mount_point, &config).with_context(describe_failure)?;
         let notifier = volume.notifier.get_or_init(|| session.notifier()).clone();
+        let deferred_saves = volume.deferred_saves.clone();
         let cache_invalidation = tokio::spawn(async move {
             tokio::join!(
                 volume.watch_drive(&status.peer),
@@ -102,6 +104,7 @@ impl Mount {
         Ok(Self {
             unmounter: session.unmount_callable(),
             session: tokio::task::spawn_blocking(|| session.run()),
+            deferred_saves,
             _cache_invalidation: AbortOnDropHandle::new(cache_invalidation),
         })
     }
@@ -113,6 +116,9 @@ impl Mount {
 
     /// Waits until the drive is unmounted and its last file is closed.
     pub async fn wait_until_closed(&mut self) -> Result<()> {
-        Ok((&mut self.session).await??)
+        let result = (&mut self.session).await;
+        self.deferred_saves.close();
+        self.deferred_saves.wait().await;
+        Ok(result??)
     }
 }

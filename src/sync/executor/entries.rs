@@ -66,7 +66,11 @@ impl Executor {
         let record = from.node.record.as_ref().context("the source has no record")?;
         let is_present = from.key == to.key || read_stamp(&to.local_path)?.identity == record.stamp.identity;
         ensure!(is_present, Interruption::LocalChange);
-        tokio::try_join!(self.confirm_ancestor(to), self.check_shapefile_lease(from), self.check_shapefile_lease(to))?;
+        let (parent_id, (), ()) = tokio::try_join!(
+            self.prepare_creation(to),
+            self.check_shapefile_lease(from),
+            self.check_shapefile_lease(to)
+        )?;
         let request = MoveRequest {
             from: from.remote_path.clone(),
             to: to.remote_path.clone(),
@@ -75,7 +79,7 @@ impl Executor {
             from_lease_epoch: from.lease_epoch,
             to_lease_epoch: to.lease_epoch,
         };
-        let options = WriteOptions { timeout: self.timeout, ..WriteOptions::default() };
+        let options = WriteOptions { parent_id, timeout: self.timeout, ..WriteOptions::default() };
         let moved = retry_write(options, |options| self.drive.move_entry(request.clone(), options)).await?;
         // If a colleague's version was moved, the local file still rests on the older one.
         let base = if from.node.has_remote_version() {
@@ -164,9 +168,10 @@ impl Executor {
         let remote = match part.node.remote.clone() {
             Some(remote) => remote,
             None => {
-                self.confirm_ancestor(part).await?;
-                let create = |options| self.drive.create_directory(&part.remote_path, options);
-                let created = retry_write(self.create_write_options(part), create).await?;
+                let options =
+                    WriteOptions { parent_id: self.prepare_creation(part).await?, ..self.create_write_options(part) };
+                let created =
+                    retry_write(options, |options| self.drive.create_directory(&part.remote_path, options)).await?;
                 effects.updates.push(part.create_observation(Some(created.clone())));
                 created.into()
             }

@@ -19,6 +19,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 pub use entries::recover_local_move;
+use meshdrive_core::ids::DirectoryId;
 use meshdrive_core::interface::{Consistency, Drive, FileId, ReadOptions, VersionInfo, WriteOptions};
 pub use units::recover_database;
 
@@ -110,6 +111,14 @@ impl Executor {
     /// Must precede the creation of `part` on the drive, and follow the observation that the drive has deleted it.
     async fn confirm_ancestor(&self, part: &Part) -> Result<()> {
         Ok(part.ancestor.confirm_location(&*self.drive, self.timeout).await?)
+    }
+
+    /// As [`Self::confirm_ancestor`], unless the creation can check that itself. It must then have the returned `parent_id`.
+    async fn prepare_creation(&self, part: &Part) -> Result<Option<DirectoryId>> {
+        match part.ancestor.find_parent_id(&part.remote_path) {
+            None => self.confirm_ancestor(part).await.map(|()| None),
+            parent_id => Ok(parent_id),
+        }
     }
 
     /// Returns a label that gives each of `parts` an unused name for a refused edit.

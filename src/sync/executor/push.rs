@@ -10,6 +10,7 @@ use indicatif::ProgressBar;
 use meshdrive_client::shapefile::{HEADER_BYTES, PART_COUNT, PartHeaders, RECORD_PART_COUNT, find_mismatch};
 use meshdrive_client::{SavePlan, retry_write};
 use meshdrive_core::conflicts::Conflict;
+use meshdrive_core::ids::DirectoryId;
 use meshdrive_core::interface::{
     Attributes, BaseKind, Consistency, DriveError, DriveResult, FileSetPart, PartChange, ReadOptions, VersionInfo,
     WriteMode, WriteOptions,
@@ -224,9 +225,8 @@ impl Executor {
             self.check_shapefile(&parts[..RECORD_PART_COUNT]).await?;
         }
         // The base version of any part proves that the directory is still at its path.
-        if !changed.is_empty() && changed.iter().all(|snapshot| snapshot.part.node.remote.is_none()) {
-            self.confirm_ancestor(&parts[0]).await?;
-        }
+        let is_creation = !changed.is_empty() && changed.iter().all(|snapshot| snapshot.part.node.remote.is_none());
+        let parent_id = if is_creation { self.prepare_creation(&parts[0]).await? } else { None };
         // The deletion of a renamed file completes the save of the file that has its former path.
         let is_deletion = parts.iter().all(|part| part.node.local.is_none());
         let successors =
@@ -239,7 +239,7 @@ impl Executor {
         // It fails after a rename, which must not leave a save without its record.
         let has_changes = !changed.is_empty();
         run_blocking(parts, move |parts| sync_parts(parts, has_changes)).await?;
-        let versions = self.save_snapshots(&changed, &plan).await?;
+        let versions = self.save_snapshots(&changed, &plan, parent_id).await?;
         let mut effects = Effects::default();
         for copy in &versions[changed.len()..] {
             let key =
@@ -312,7 +312,12 @@ impl Executor {
     }
 
     /// Records the contents as sent, so that a version with an unknown outcome is recognized later, and saves them.
-    async fn save_snapshots(&self, snapshots: &[&Snapshot<'_>], plan: &SavePlan) -> Result<Vec<VersionInfo>> {
+    async fn save_snapshots(
+        &self,
+        snapshots: &[&Snapshot<'_>],
+        plan: &SavePlan,
+        parent_id: Option<DirectoryId>,
+    ) -> Result<Vec<VersionInfo>> {
         if snapshots.is_empty() {
             return Ok(Vec::new());
         }
@@ -322,7 +327,7 @@ impl Executor {
                 first_attempts.push((part, *hash));
             }
         }
-        let options = WriteOptions { timeout: self.timeout, ..WriteOptions::default() };
+        let options = WriteOptions { parent_id, timeout: self.timeout, ..WriteOptions::default() };
         let error = match retry_write(options, |options| self.write_snapshots(snapshots, plan, options)).await {
             Ok(versions) => return Ok(versions),
             Err(error) => error,

@@ -123,7 +123,7 @@ impl SavePlan {
         drive: &dyn Drive,
         request: &MoveRequest,
         moved: &VersionInfo,
-        options: WriteOptions,
+        mut options: WriteOptions,
     ) -> DriveResult<VersionInfo> {
         if self.copies.is_empty() {
             return drive.move_entry(request.clone(), self.add_base(options)).await;
@@ -133,10 +133,11 @@ impl SavePlan {
             (to, to_etag, to_lease_epoch, PartChange::Copy { file_id: moved.file_id, version: moved.version }),
             (from, from_etag, from_lease_epoch, PartChange::Delete),
         ];
-        let parts = ends.map(|(path, base_etag, lease_epoch, change)| {
+        let mut parts = ends.map(|(path, base_etag, lease_epoch, change)| {
             let (attributes, body) = (Attributes::default(), Bytes::new().into());
             FileSetPart { path, base_etag, lease_epoch, attributes, change, body }
         });
+        parts[0].attributes = std::mem::take(&mut options.attributes);
         self.write_file_set(drive, parts.into(), options).await?.into_iter().next().ok_or(DriveError::OutcomeUnknown)
     }
 

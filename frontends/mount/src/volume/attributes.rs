@@ -6,7 +6,9 @@ use std::sync::atomic::Ordering;
 use bytes::Bytes;
 use fuser::Errno;
 use meshdrive_client::retry_write;
-use meshdrive_core::interface::{Attributes, DriveError, DriveResult, FileKind, VersionInfo, WriteMode, WriteOptions};
+use meshdrive_core::interface::{
+    Attributes, Consistency, DriveError, DriveResult, FileKind, VersionInfo, WriteMode, WriteOptions,
+};
 use meshdrive_core::path::DrivePath;
 use rustix::fs::Mode;
 
@@ -17,7 +19,7 @@ use crate::inodes::{Inode, InodeState, Metadata, Writer};
 use crate::processes::Caller;
 
 /// The attributes that the drive stores. Owners and access times are not among them.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub struct AttributeChanges {
     pub size: Option<u64>,
     pub mode: Option<u32>,
@@ -29,6 +31,17 @@ impl AttributeChanges {
         self.size.is_none_or(|size| size == metadata.size)
             && self.mode.is_none_or(|mode| mode == metadata.mode)
             && self.modified_ns.is_none_or(|modified_ns| modified_ns == metadata.modified_ns)
+    }
+
+    /// Adds the mode and the time of `inode`, if they are deferred and these changes do not replace them.
+    pub(super) fn add_deferred_changes(self, inode: &Inode) -> Self {
+        let InodeState { saved, metadata, has_deferred_attributes, .. } = inode.get_state();
+        let Some(saved) = saved.filter(|_| has_deferred_attributes) else { return self };
+        Self {
+            mode: self.mode.or(Some(metadata.mode).filter(|mode| *mode != saved.mode)),
+            modified_ns: self.modified_ns.or(Some(metadata.modified_ns).filter(|time| *time != saved.modified_ns)),
+            ..self
+        }
     }
 
     fn apply_mode_and_time(self, inode: &Inode) {
@@ -66,12 +79,18 @@ impl Volume {
         }
         self.check_edit(inode).await?;
         let mut writer_slot = inode.writer.write().await;
-        let InodeState { path, saved, metadata, is_detached, .. } = inode.get_state();
-        let is_local = writer_slot.is_some() || is_detached || path.is_root();
+        let InodeState { path, metadata, is_detached, has_deferred_attributes, .. } = inode.get_state();
+        // The release of a handle can arrive after the next call of its process.
+        let is_closed =
+            !is_detached && !inode.is_database_file() && writer_slot.as_ref().is_none_or(|writer| writer.is_idle());
+        let is_local = writer_slot.is_some() || is_detached || has_deferred_attributes || path.is_root();
         if changes.is_redundant(metadata) && (is_local || self.is_redundant_on_peer(&path, changes).await?) {
             Ok(())
         } else if inode.is_sidecar() || path.is_root() || is_detached && inode.is_directory() {
             // The drive has no record for its root, but `tar` and `rsync` set the attributes of their destination.
+            changes.apply_mode_and_time(inode);
+            Ok(())
+        } else if changes.size.is_none() && is_closed && self.defer_attributes(thread_id, inode).await {
             changes.apply_mode_and_time(inode);
             Ok(())
         } else if let Some(writer) = writer_slot.as_mut() {
@@ -81,19 +100,41 @@ impl Volume {
         } else if changes.size.is_some() {
             let mut writer = Writer::new(self.create_draft(metadata.size)?);
             self.save_with_draft(self.processes.identify_caller(thread_id).await, inode, &mut writer, changes).await
+        } else if inode.is_directory() {
+            self.save_directory_attributes(inode, changes).await
         } else {
-            let (mut path, file_id) = (path, saved.as_ref().map(|saved| saved.file_id));
-            loop {
-                match self.save_mode_and_time(&path, saved.as_deref(), None, changes).await {
-                    Err(DriveError::NotFound { .. } | DriveError::StaleVersion(_))
-                        if self.follow_move(&mut path, file_id).await =>
-                    {
-                        self.update_path(inode, path.clone());
-                    }
-                    result => return Ok(result.map(|version| self.advance_inode(inode, version))?),
+            changes = changes.add_deferred_changes(inode);
+            Ok(self.save_file_attributes(inode, changes).await?)
+        }
+    }
+
+    /// Saves the mode and the time of a file that has no writer. The caller holds the lock of that writer.
+    pub(super) async fn save_file_attributes(&self, inode: &Inode, changes: AttributeChanges) -> DriveResult<()> {
+        let InodeState { mut path, saved, .. } = inode.get_state();
+        loop {
+            match self.save_mode_and_time(&path, saved.as_deref(), None, changes).await {
+                Err(DriveError::NotFound { .. } | DriveError::StaleVersion(_))
+                    if self.follow_move(&mut path, saved.as_ref().map(|saved| saved.file_id)).await =>
+                {
+                    self.update_path(inode, path.clone());
                 }
+                result => return result.map(|version| self.advance_inode(inode, version)),
             }
         }
+    }
+
+    /// The etag ties the first attempt to the directory. After a colleague's change of it, a quorum confirms its path.
+    async fn save_directory_attributes(&self, inode: &Arc<Inode>, changes: AttributeChanges) -> MountResult<()> {
+        let InodeState { path, saved, .. } = inode.get_state();
+        match self.save_mode_and_time(&path, saved.as_deref(), None, changes).await {
+            Err(DriveError::NotFound { .. } | DriveError::PathConflict(_) | DriveError::StaleVersion(_)) => {
+                self.update_directory_path(inode, Consistency::Latest).await?;
+                self.save_mode_and_time(&inode.get_path(), None, None, changes).await
+            }
+            result => result,
+        }
+        .map(|version| self.advance_inode(inode, version))
+        .map_err(Into::into)
     }
 
     /// The attributes of an inode can be older than a colleague's change.
@@ -104,19 +145,18 @@ impl Volume {
         Ok(self.peer_view.find_info(path).await?.is_some_and(|newest| changes.is_redundant(Metadata::from(&newest))))
     }
 
-    /// Saves a version with the content of `saved`.
+    /// Saves a version with the content of `base`.
     async fn save_mode_and_time(
         &self,
         path: &DrivePath,
-        saved: Option<&VersionInfo>,
+        base: Option<&VersionInfo>,
         lease_epoch: Option<u64>,
         changes: AttributeChanges,
     ) -> DriveResult<VersionInfo> {
-        let base = saved.filter(|saved| saved.kind == FileKind::File);
         let attributes =
             Attributes { modified_ns: changes.modified_ns, mode: changes.mode, symlink: None, ..Attributes::default() };
         let options = WriteOptions { attributes, lease_epoch, ..self.create_write_options(base) };
-        let change = |options: WriteOptions| match base.filter(|base| base.size > 0) {
+        let change = |options: WriteOptions| match base.filter(|base| base.kind == FileKind::File && base.size > 0) {
             // An edit of no bytes gets its receipts beside the votes, and so takes one round trip less.
             Some(base) => {
                 let (mode, modified_ns) =

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use fuser::{Errno, FileHandle, INodeNo};
+use meshdrive_client::shapefile::PartName;
 use meshdrive_core::interface::Consistency;
 use meshdrive_core::path::DrivePath;
 use rustix::fs::OFlags;
@@ -36,7 +37,6 @@ impl Volume {
     async fn change_entry<T, F>(
         &self,
         (parent, name): Entry<'_>,
-        consistency: Consistency,
         change: impl Fn(Arc<Inode>, DrivePath, RenameGuard) -> F,
     ) -> Result<T>
     where
@@ -45,7 +45,7 @@ impl Volume {
         let _call = self.kernel_entries.begin_directory_call();
         let rename_guard = Arc::new(Arc::clone(&self.rename_lock).read_owned().await);
         let directory = self.get_inode(parent)?;
-        self.update_directory_path(&directory, consistency).await?;
+        self.update_directory_path(&directory, Consistency::Local).await?;
         let run_change = || async {
             let path = self.get_child_path(parent, name)?;
             let change = change(Arc::clone(&directory), path.clone(), Arc::clone(&rename_guard));
@@ -81,7 +81,7 @@ impl Volume {
         }
         let _rename_guard = self.rename_lock.read().await;
         if inode.is_directory() && !inode.state.lock().is_detached {
-            self.update_directory_path(inode, Consistency::Latest).await?;
+            self.update_directory_path(inode, Consistency::Local).await?;
         }
         let paths = [inode.get_path()];
         self.run_change(&paths, self.set_attributes(thread_id, inode, file.as_deref(), changes)).await?;
@@ -94,14 +94,14 @@ impl Volume {
     pub async fn handle_mkdir(&self, entry: Entry<'_>, mode: u32) -> Result<Arc<Inode>> {
         let create =
             |directory: Arc<Inode>, path, _| async move { self.create_directory(&directory, path, mode).await };
-        self.change_entry(entry, Consistency::Latest, create).await
+        self.change_entry(entry, create).await
     }
 
     pub async fn handle_symlink(&self, thread_id: u32, entry: Entry<'_>, target: &Bytes) -> Result<Arc<Inode>> {
         let create = |directory: Arc<Inode>, path, _| async move {
             self.create_symlink(thread_id, &directory, path, target.clone()).await
         };
-        self.change_entry(entry, Consistency::Latest, create).await
+        self.change_entry(entry, create).await
     }
 
     pub async fn handle_create(
@@ -112,16 +112,16 @@ impl Volume {
         flags: OFlags,
     ) -> Result<(Arc<Inode>, FileHandle)> {
         let create = |_, path, rename_guard| self.create_file(thread_id, entry.0, path, mode, flags, rename_guard);
-        self.change_entry(entry, Consistency::Local, create).await
+        self.change_entry(entry, create).await
     }
 
     pub async fn handle_unlink(&self, thread_id: u32, entry: Entry<'_>) -> Result<()> {
-        self.change_entry(entry, Consistency::Local, |_, path, _| self.remove_file(thread_id, path)).await
+        self.change_entry(entry, |_, path, _| self.remove_file(thread_id, path)).await
     }
 
     pub async fn handle_rmdir(&self, entry: Entry<'_>) -> Result<()> {
         let remove = |directory: Arc<Inode>, path, _| async move { self.remove_directory(&directory, &path).await };
-        self.change_entry(entry, Consistency::Latest, remove).await
+        self.change_entry(entry, remove).await
     }
 
     pub async fn handle_rename(
@@ -150,7 +150,10 @@ impl Volume {
         let rename = || async {
             self.update_directory_path(&directories[0], Consistency::Local).await?;
             if new_parent != parent {
-                self.update_directory_path(&directories[1], Consistency::Latest).await?;
+                // Other renames take several writes, of which not all are tied to the directory.
+                let is_one_write = is_file && PartName::parse(&get_paths()?[1]).is_none();
+                let consistency = if is_one_write { Consistency::Local } else { Consistency::Latest };
+                self.update_directory_path(&directories[1], consistency).await?;
             }
             let paths = get_paths()?;
             let [from, to] = paths.clone();

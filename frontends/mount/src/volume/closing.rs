@@ -182,6 +182,7 @@ impl Volume {
         if file.inode.is_edited_part() {
             return self.check_edit(&file.inode).await;
         }
+        self.save_deferred_attributes(&file.inode).await?;
         if let Some(writer) = file.inode.writer.write().await.as_mut() {
             if let Some(database) = file.inode.get_database() {
                 return self.sync_database(&database, file, writer).await;

@@ -208,7 +208,9 @@ impl Volume {
         writer.handle_count = 1;
         writer.replacing_caller = Some(opener);
         writer.mark_changed();
+        let is_hidden = path.iterate_names().next_back().is_some_and(|name| name.starts_with('.'));
         let inode = self.inodes.lock().insert_inode(path, create_metadata(FileKind::File, mode));
+        inode.state.lock().is_temporary = is_hidden && flags.contains(OFlags::EXCL);
         inode.state.lock().reserved_file_id = writer.get_file_id(None);
         *inode.writer.write().await = Some(writer);
         self.recent_calls.record_creation(opener.process, &inode);

@@ -7,6 +7,7 @@ mod closing;
 mod content;
 mod creating;
 mod databases;
+mod deferred_attributes;
 mod entries;
 mod leases;
 mod listing;
@@ -40,6 +41,7 @@ use parking_lot::Mutex;
 use rustix::fs::OFlags;
 use tokio::sync::{Notify, OwnedRwLockReadGuard, RwLock};
 use tokio::time::Instant;
+use tokio_util::task::TaskTracker;
 
 pub use self::attributes::AttributeChanges;
 #[cfg(test)]
@@ -159,6 +161,8 @@ pub struct Volume {
     pub unsaved: UnsavedStore,
     /// Signals a new edit for [`Self::retry_unreported_edits`].
     retry_request: Notify,
+    /// The tasks that an unmount waits for.
+    pub deferred_saves: TaskTracker,
     peer_view: Arc<PeerView>,
     lease_records: Arc<LeaseRecords>,
     pub locks: LockTable,
@@ -209,6 +213,7 @@ impl Volume {
             database_threads: Mutex::new(LruCache::new(MAX_RECENT_CALLERS)),
             shapefiles: Shapefiles::new(),
             retry_request: Notify::new(),
+            deferred_saves: TaskTracker::new(),
             locks: LockTable::default(),
             blocks: BlockCache::new(drive.clone(), timeout),
             inodes: Mutex::new(InodeTable::new(create_metadata(FileKind::Directory, 0o755), kernel_entries.clone())),

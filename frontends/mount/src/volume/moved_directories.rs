@@ -77,7 +77,7 @@ impl Volume {
         Err(Errno::ESTALE.into())
     }
 
-    /// Updates the path of `directory` before a change in it. A change that neither an etag nor a lease ties to the
+    /// Updates the path of `directory` before a change in it. A change that no etag, lease or `parent_id` ties to the
     /// directory needs [`Consistency::Latest`]. During an outage the change itself reports the error.
     pub async fn update_directory_path(&self, directory: &Arc<Inode>, consistency: Consistency) -> MountResult<()> {
         let path = directory.get_path();

@@ -9,13 +9,14 @@ use std::time::Duration;
 
 use fuser::Errno;
 use futures::future::OptionFuture;
+use meshdrive_client::shapefile::PartName;
 use meshdrive_client::{generate_idempotency_key, retry_write};
 use meshdrive_core::interface::{Attributes, DriveError, Etag, FileKind, MoveRequest, VersionInfo, WriteOptions};
 use meshdrive_core::path::DrivePath;
 use tokio::sync::RwLockWriteGuard;
 
-use super::Volume;
 use super::saving::{NewContent, convert_metadata, describe_edit};
+use super::{AttributeChanges, Volume};
 use crate::UnsavedEdit;
 use crate::error::{MountError, MountResult};
 use crate::inodes::{Inode, InodeState};
@@ -68,6 +69,9 @@ impl Volume {
             }
             self.check_shapefile_lease(&from).await?;
             self.record_part_rename(&from).await?;
+            if PartName::parse(&to).is_some() {
+                self.save_deferred_attributes(&source).await?;
+            }
             let moved = source.get_saved_version();
             if !(may_replace && self.rename_into_part(thread_id, caller, &source, &to, target.as_deref()).await?) {
                 self.rename_file(caller, &source, (new_parent, to.clone()), target.as_deref(), may_replace).await?;
@@ -193,7 +197,10 @@ impl Volume {
             from_lease_epoch: source_slot.as_ref().and_then(|writer| writer.get_lease_epoch()),
             to_lease_epoch: target_writer.as_ref().and_then(|writer| writer.get_lease_epoch()),
         };
-        let result = self.move_file(caller, &moved, (new_parent, &request), replaced.as_deref()).await;
+        let AttributeChanges { mode, modified_ns, .. } = AttributeChanges::default().add_deferred_changes(source);
+        let attributes = Attributes { mode, modified_ns, ..Attributes::default() };
+        let options = WriteOptions { attributes, ..self.create_entry_options(Some(new_parent)) };
+        let result = self.move_file(caller, &moved, (options, &request), replaced.as_deref()).await;
         let version = match result {
             Err(DriveError::StaleVersion(Some(current)) | DriveError::PreconditionRequired(current))
                 if may_replace && current.file_id != moved.file_id =>
@@ -213,6 +220,7 @@ impl Volume {
         self.record_move(caller, &moved, replaced.as_deref(), &version).await;
         self.peer_view.record_version(&version);
         source.set_saved_version(version);
+        source.state.lock().is_temporary = false;
         self.inodes.lock().move_inode(source, to);
         target.inspect(|target| self.inodes.lock().detach_inode(target));
         if let Some(writer) = target_writer {
@@ -229,7 +237,7 @@ impl Volume {
         &self,
         caller: Caller,
         moved: &Arc<VersionInfo>,
-        (new_parent, request): (&Inode, &MoveRequest),
+        (options, request): (WriteOptions, &MoveRequest),
         replaced: Option<&VersionInfo>,
     ) -> Result<VersionInfo, DriveError> {
         let created =
@@ -240,10 +248,7 @@ impl Volume {
         OptionFuture::from(replaced.map(|replaced| self.check_other_parts(caller, replaced))).await.transpose()?;
         let content = NewContent { draft: None, saved: Some(Arc::clone(moved)) };
         let plan = self.plan_save(caller, &request.to, vec![evidence], &content).await?;
-        retry_write(self.create_entry_options(Some(new_parent)), |options| {
-            plan.move_file(&*self.drive, request, moved, options)
-        })
-        .await
+        retry_write(options, |options| plan.move_file(&*self.drive, request, moved, options)).await
     }
 
     /// Reads, saves and leases go by path, so those of the files below the directory pause during the move.

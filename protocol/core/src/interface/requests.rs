@@ -149,6 +149,13 @@ pub struct Attributes {
     pub content_id: Option<ContentId>,
 }
 
+impl Attributes {
+    /// Returns those that a move can set.
+    pub fn select_for_move(&self) -> Self {
+        Self { modified_ns: self.modified_ns, mode: self.mode, base: self.base, ..Self::default() }
+    }
+}
+
 /// The preconditions and metadata of a write.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct WriteOptions {

@@ -198,10 +198,13 @@ impl Namespace {
             (false, true) => (&other, version),
             _ => return Ok(None),
         };
-        // A file set may also delete one file and save another.
+        // A file set may also delete one file and save another. A move keeps the time, or else the content.
         let original = self.find_kept_version(tombstone.file_key, tombstone.entry.version - 1, timeout).await?;
         let get_attributes = |version: &FileVersion| (version.manifest.size, version.manifest.modified_ns);
-        let is_move = original.is_some_and(|original| get_attributes(&original) == get_attributes(copy));
+        let has_content =
+            |version: &FileVersion| version.get_content_id().is_some_and(|id| copy.get_content_id() == Some(id));
+        let is_move = original
+            .is_some_and(|original| get_attributes(&original) == get_attributes(copy) || has_content(&original));
         Ok(is_move.then_some(other))
     }
 

@@ -3,9 +3,7 @@
 use async_trait::async_trait;
 use meshdrive_core::entry::EntryKind;
 use meshdrive_core::ids::DirectoryId;
-use meshdrive_core::interface::{
-    Attributes, Consistency, DriveError, DriveResult, MoveRequest, VersionInfo, WriteOptions,
-};
+use meshdrive_core::interface::{Consistency, DriveError, DriveResult, MoveRequest, VersionInfo, WriteOptions};
 use meshdrive_core::path::DrivePath;
 
 use crate::gossip::{ReadPolicy, Visibility};
@@ -45,7 +43,7 @@ impl Namespace {
             idempotency_key,
             parent_id,
             replaced_entries,
-            attributes: Attributes { base: attributes.base, ..Attributes::default() },
+            attributes: attributes.select_for_move(),
             ..defaults
         };
         self.check_writer_role(options.timeout).await?;
@@ -212,8 +210,7 @@ impl TransactionPlan for MovePlan<'_> {
             let state = &states[DESTINATION];
             copy.directory_id = Some(DirectoryId::derive(state.file_key, state.get_version() + 1));
         }
-        copy.manifest.base = destination.get_attributes().base;
-        let mut versions = vec![copy, tombstone];
+        let mut versions = vec![copy.with_attributes(destination.get_attributes()), tombstone];
         if self.has_move_log {
             versions.push(self.namespace.draft_version(&states[MOVE_LOG], EntryKind::Tombstone, ""));
         }

@@ -244,6 +244,8 @@ pub async fn delete_file(
     params(
         ("Idempotency-Key" = Option<String>, Header, nullable = false, min_length = 1),
         ("Meshdrive-Base" = Option<BaseKind>, Header, nullable = false),
+        ("Meshdrive-Mode" = Option<String>, Header, nullable = false, description = "The new mode, in octal"),
+        ("Meshdrive-Modified-Ns" = Option<i64>, Header, nullable = false, description = "The new modification time"),
         ("Meshdrive-Lease-Epoch" = Option<u64>, Header, nullable = false,
             description = "Default for `to_lease_epoch` if `to` is leased, and otherwise for `from_lease_epoch`"),
     )
@@ -253,10 +255,9 @@ pub async fn move_entry(
     Parsed(options): Parsed<WriteOptions>,
     JsonBody(mut request): JsonBody<MoveRequest>,
 ) -> ApiResult<Saved> {
-    if options.releases_lease
-        || options.attributes != (Attributes { base: options.attributes.base, ..Attributes::default() })
-    {
-        let detail = "a move sets no attributes and releases no lease; send those headers with another call";
+    if options.releases_lease || options.attributes != options.attributes.select_for_move() {
+        let detail =
+            "a move sets only the mode and the time, and releases no lease; send those headers with another call";
         return Err(DriveError::InvalidRequest(detail.to_owned()).into());
     }
     // No precondition in a header is ignored.
