@@ -23,15 +23,31 @@ Only the chosen options were built.
 A renamed file must have one name in an answer. Reading the queued logs one by one gives both names or neither, so the last step of an update reads them under the view's lock.
 Subtree rows are computed only after that step. With half of a directory's move they could record a cycle or a wrong parent, and nothing would delete them.
 
+A scan first ran to its end, and any failure led to a walk. On a large or busy drive a timeout would then have made each laptop copy all metadata, which adds to the load.
+Now a scan returns a cursor after 2 s, and an overload is an error.
+
 ## Evidence
 
 After each fault schedule and each restore schedule, the simulator compares the three queries of a random peer with a walk of the drive. Scripted scenarios cover retained bytes through a purge
 and an expiry, a build from an empty disk, a search during renames, and reads through a lagging server after a search.
 
+Without floors, the scenario of the lagging server fails. With a cursor after every row, 400 schedules still pass.
+
+**Figures.** One run each of a build at opt-level 1, on loopback, on a machine with a load of 40 to 130 on 32 cores.
+
+| Drive | Query | Result |
+| --- | --- | --- |
+| 600 and 6,000 saved files | `find` with one match | 0.04 and 0.02 MB on the laptop's link |
+| 3,000 saved files | 1,000 changes; 1,000 matches; `du` | 112 to 124 KB; 113 KB; 3 KB |
+| 1,000,000 injected empty files in 10,000 directories (`scale queries`) | The first build, on 3 servers at once | 80 s |
+| The same, 5 times in a row after 2 saves | `du`; `find`; 1,000 changes | 0.49 to 0.21 s; 1.6 to 0.82 s; 1.6 to 0.64 s |
+
+The times fell as the servers' work after their start ended. The injected files have one time of save, so the list of changes enters every directory.
+
 ## What is left
 
 - A server answers one query at a time, and a search reads every name below its directory. Many users who search the whole of a very large drive at once will queue. An index of trigrams would help, at a cost for each creation.
 - A site that is cut off from the three, or from a quorum of any shard, walks as before, and has no `du`.
-- `conflicts`, and queries with `at`, still walk.
+- Queries with `at` still walk.
 - A floor stays until its file or directory is read.
 - With homes, a query must sync by scope and name the omitted ones. With access lists, the scan must skip closed volumes.

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use meshdrive_client::HttpDrive;
-use meshdrive_core::interface::{ChangeFilter, DEFAULT_TIMEOUT, Drive, PageRequest, ReadOptions};
+use meshdrive_core::interface::{ChangeFilter, DEFAULT_TIMEOUT, Drive, NamePattern, PageRequest, ReadOptions};
 use meshdrive_core::path::DrivePath;
 use meshdrive_testbed::{Fleet, FleetSpec, LaunchOptions, Peer};
 
@@ -47,7 +47,12 @@ pub async fn measure_queries(options: &QueryOptions) -> Result<()> {
             Ok(())
         };
         let find_names = async || {
-            let page = laptop.query_names(root, "needle".parse()?, PageRequest::default(), ReadOptions::default());
+            let page = laptop.query_names(
+                root,
+                "needle".parse::<NamePattern>()?.into(),
+                PageRequest::default(),
+                ReadOptions::default(),
+            );
             ensure!(page.await?.entries.len() == index + 1, "the search has another number of matches");
             Ok(())
         };

@@ -71,7 +71,7 @@ pub async fn list_entries(session: &Session, arguments: ListArguments) -> Result
 }
 
 pub async fn find_entries(session: &Session, FindArguments { pattern, path, listing }: FindArguments) -> Result<()> {
-    let matches = search_tree(&session.drive, path, pattern, listing.to_read_options(session)).await;
+    let matches = search_tree(&session.drive, path, pattern.into(), listing.to_read_options(session)).await;
     print_sorted_entries(session, matches.map_err(convert_listing_error), 0, listing.long).await
 }
 

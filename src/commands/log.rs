@@ -3,7 +3,7 @@
 use anyhow::{Context, Result};
 use clap::Args;
 use futures::TryStreamExt;
-use meshdrive_client::trees::{stream_history, walk_changes};
+use meshdrive_client::trees::{allows_walk, stream_history, walk_changes};
 use meshdrive_core::interface::{BaseKind, ChangeFilter, Drive, FileKind, MoveTracing, ReadOptions, VersionInfo};
 use meshdrive_core::path::DrivePath;
 
@@ -73,7 +73,11 @@ async fn print_changes(
     mut filter: ChangeFilter,
     options: ReadOptions,
 ) -> Result<()> {
-    while let Ok(page) = session.drive.query_changes(&root, filter.clone(), PAGE_LENGTH, options).await {
+    loop {
+        let page = match session.drive.query_changes(&root, filter.clone(), PAGE_LENGTH, options).await {
+            Err(error) if allows_walk(&error) => break,
+            result => result.context(root.clone())?,
+        };
         page.versions.iter().try_for_each(|info| print_change(session, info))?;
         let Some(cursor) = page.next_cursor else { return Ok(()) };
         filter.cursor = Some(cursor.parse()?);

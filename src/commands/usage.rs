@@ -28,7 +28,7 @@ enum Grouping {
 }
 
 pub async fn print_usage(session: &Session, UsageArguments { path, by }: UsageArguments) -> Result<()> {
-    let tree = session.drive.get_usage(&path, session.timeout).await.context(path)?;
+    let tree = session.drive.get_usage(&path, session.timeout).await.with_context(|| format!("/{path}"))?;
     let (rows, heading, suffix) = match by {
         Grouping::Directory => (&tree.directories, "DIRECTORY", "/"),
         Grouping::Member => (&tree.members, "MEMBER", ""),

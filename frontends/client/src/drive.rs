@@ -12,7 +12,7 @@ use jiff::{SignedDuration, Timestamp};
 use meshdrive_core::ids::FileKey;
 use meshdrive_core::interface::{
     Body, ChangeFilter, ChangeList, DirectoryPage, Drive, DriveError, DriveResult, DriveSpace, DriveStream, FileId,
-    FileKind, FileReader, FileSetPart, HistoryPage, LeaseGrant, LeaseHolder, MoveRequest, NamePattern, PageRequest,
+    FileKind, FileReader, FileSetPart, HistoryPage, LeaseGrant, LeaseHolder, MoveRequest, NameFilter, PageRequest,
     PinStatus, ReadOptions, SearchResult, TreeMark, TreeUsage, VersionInfo, VersionRef, VersionStatus, WriteMode,
     WriteOptions,
 };
@@ -152,12 +152,12 @@ impl Drive for HttpDrive {
     async fn query_names(
         &self,
         path: &DrivePath,
-        pattern: NamePattern,
+        filter: NameFilter,
         page: PageRequest,
         options: ReadOptions,
     ) -> DriveResult<SearchResult> {
-        let call =
-            Call::for_path(self, Method::GET, "trees", path).with_query(&SearchQuery { pattern: pattern.into() });
+        let query = SearchQuery { pattern: filter.pattern.into(), conflicts: filter.is_conflict.then_some(true) };
+        let call = Call::for_path(self, Method::GET, "trees", path).with_query(&query);
         call.with_query(&WalkQuery { walk: Some(false) })
             .with_page(page)
             .with_read_options(options)

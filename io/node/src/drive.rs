@@ -8,7 +8,7 @@ use async_trait::async_trait;
 use meshdrive_core::ids::FileKey;
 use meshdrive_core::interface::{
     Body, ChangeFilter, ChangeList, DirectoryPage, Drive, DriveError, DriveResult, DriveSpace, DriveStream, FileId,
-    FileReader, FileSetPart, HistoryPage, LeaseGrant, LeaseHolder, MoveRequest, NamePattern, PageRequest, PinStatus,
+    FileReader, FileSetPart, HistoryPage, LeaseGrant, LeaseHolder, MoveRequest, NameFilter, PageRequest, PinStatus,
     ReadOptions, SearchResult, TreeMark, TreeUsage, VersionInfo, VersionRef, VersionStatus, WriteMode, WriteOptions,
 };
 use meshdrive_core::path::DrivePath;
@@ -102,11 +102,11 @@ impl Drive for Node {
     async fn query_names(
         &self,
         path: &DrivePath,
-        pattern: NamePattern,
+        filter: NameFilter,
         page: PageRequest,
         options: ReadOptions,
     ) -> DriveResult<SearchResult> {
-        self.explain_result(self.services.query_names(path, pattern, page, options).await, READ_OUTCOME)
+        self.explain_result(self.services.query_names(path, filter, page, options).await, READ_OUTCOME)
     }
 
     async fn query_changes(

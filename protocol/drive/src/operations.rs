@@ -8,7 +8,7 @@ use futures::{StreamExt, TryStreamExt};
 use meshdrive_core::ids::FileKey;
 use meshdrive_core::interface::{
     Body, ChangeFilter, ChangeList, Consistency, DirectoryPage, Drive, DriveError, DriveResult, DriveSpace,
-    DriveStream, FileId, FileReader, FileSetPart, HistoryPage, LeaseGrant, LeaseHolder, MoveRequest, NamePattern,
+    DriveStream, FileId, FileReader, FileSetPart, HistoryPage, LeaseGrant, LeaseHolder, MoveRequest, NameFilter,
     PageRequest, PinStatus, ReadOptions, SearchResult, TreeMark, TreeUsage, VersionInfo, VersionRef, VersionStatus,
     WriteMode, WriteOptions,
 };
@@ -149,12 +149,12 @@ impl Drive for Services {
     async fn query_names(
         &self,
         path: &DrivePath,
-        pattern: NamePattern,
+        filter: NameFilter,
         page: PageRequest,
         options: ReadOptions,
     ) -> DriveResult<SearchResult> {
         check_catalog_options(options)?;
-        let result = self.catalog.search_names(path, (pattern, options.deleted), &page, options.timeout).await?;
+        let result = self.catalog.search_names(path, (filter, options.deleted), &page, options.timeout).await?;
         result.entries.iter().for_each(|listed| _ = self.pins.record_observation(&listed.path));
         self.finish_reply(Ok(result)).await
     }

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use futures::TryStreamExt;
 use meshdrive_client::trees::{list_tree, walk_changes};
 use meshdrive_core::interface::{
-    ChangeFilter, DEFAULT_TIMEOUT, Drive, DriveError, DriveResult, FileId, FileKind, PageRequest, ReadOptions,
-    TreeEntry, VersionInfo,
+    ChangeFilter, DEFAULT_TIMEOUT, Drive, DriveError, DriveResult, FileId, FileKind, NamePattern, PageRequest,
+    ReadOptions, TreeEntry, VersionInfo,
 };
 use meshdrive_core::path::DrivePath;
 
@@ -61,7 +61,7 @@ async fn query_drive(drive: &dyn Drive) -> DriveResult<Answers> {
     let mut next_page = Some(None);
     while let Some(cursor) = next_page {
         let page = PageRequest { cursor, limit: Some(PAGE_LENGTH) };
-        let page = drive.query_names(root, "*".parse()?, page, options).await?;
+        let page = drive.query_names(root, "*".parse::<NamePattern>()?.into(), page, options).await?;
         answers.names.extend(page.entries.into_iter().map(describe_entry));
         next_page = page.next_cursor.map(Some);
     }

@@ -2,12 +2,12 @@
 
 use futures::{Stream, TryStreamExt, future};
 use meshdrive_core::conflicts::Conflict;
-use meshdrive_core::interface::{DirectoryEntry, Drive, DriveResult, Etag, FileKind, ReadOptions};
+use meshdrive_core::interface::{DirectoryEntry, Drive, DriveResult, Etag, FileKind, NameFilter, ReadOptions};
 use meshdrive_core::path::{DrivePath, fold_name};
 use serde::Serialize;
 use utoipa::ToSchema;
 
-use crate::trees::{ListingError, TreeEntry, list_tree};
+use crate::trees::{ListingError, TreeEntry, list_tree, search_tree};
 
 /// A conflict copy, and the file beside which it was saved.
 #[derive(Debug, Serialize, ToSchema)]
@@ -49,5 +49,10 @@ pub async fn list_conflicts(
         let DirectoryEntry { saved_ns, size, etag, .. } = entry;
         Some(OpenConflict { path, original_path, member, other_member, saved_ns, size, etag })
     };
-    Ok(list_tree(drive, directory, !is_file, options).try_filter_map(move |entry| future::ok(describe_conflict(entry))))
+    let filter = NameFilter { pattern: Default::default(), is_conflict: true };
+    let entries = match is_file {
+        true => list_tree(drive, directory, false, options),
+        false => search_tree(drive, directory, filter, options).await,
+    };
+    Ok(entries.try_filter_map(move |entry| future::ok(describe_conflict(entry))))
 }

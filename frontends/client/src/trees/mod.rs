@@ -29,4 +29,4 @@ pub use self::search::{search_tree, walk_names};
 pub use self::snapshots::list_snapshot;
 pub use self::steps::{TreeStep, build_expired_error};
 pub use self::undeletions::{find_deletion_start, plan_rest_of_undeletion, plan_undeletion, restore_ancestors};
-pub use self::walk::{ListingError, check_single_tree, list_tree};
+pub use self::walk::{ListingError, allows_walk, check_single_tree, list_tree};

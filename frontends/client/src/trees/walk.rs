@@ -41,6 +41,11 @@ impl From<ListingError> for DriveError {
     }
 }
 
+/// Returns whether a walk of the tree stands in for a query that has failed with `error`. It would add to an overload.
+pub fn allows_walk(error: &DriveError) -> bool {
+    !matches!(error, DriveError::Overloaded(_))
+}
+
 /// Streams the items of `visit` for `root`, and for each further task that a visit returns and `is_new` accepts.
 pub(crate) fn visit_concurrently<Task, Item, Visit: Future<Output = (Vec<Item>, Vec<Task>)>>(
     root: Task,

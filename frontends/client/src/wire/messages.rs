@@ -97,6 +97,8 @@ pub struct PageQuery {
 pub struct SearchQuery {
     /// Text that a name contains, or a shell pattern for the whole name, in any letter case.
     pub pattern: String,
+    /// Selects only conflict copies.
+    pub conflicts: Option<bool>,
 }
 
 /// Selects changes.

@@ -11,7 +11,7 @@ use futures::stream::BoxStream;
 use crate::ids::FileKey;
 use crate::interface::{
     Body, ChangeFilter, ChangeList, Consistency, DirectoryPage, DriveError, DriveResult, DriveSpace, FileId,
-    FileSetPart, HistoryPage, LeaseGrant, LeaseHolder, MoveRequest, NamePattern, PageRequest, PinStatus, ReadOptions,
+    FileSetPart, HistoryPage, LeaseGrant, LeaseHolder, MoveRequest, NameFilter, PageRequest, PinStatus, ReadOptions,
     SearchResult, TreeMark, TreeUsage, VersionInfo, VersionRef, VersionStatus, WriteMode, WriteOptions,
 };
 use crate::path::DrivePath;
@@ -108,13 +108,13 @@ pub trait Drive: Send + Sync {
     async fn list_history(&self, path: &DrivePath, page: PageRequest, options: ReadOptions)
     -> DriveResult<HistoryPage>;
 
-    /// Returns one page of the entries below the directory `path` that match `pattern`, from a server's catalog.
+    /// Returns one page of the entries below the directory `path` that match `filter`, from a server's catalog.
     ///
     /// It fails if no catalog answers, and for a read that is `offline`, of the past or of pinned versions.
     async fn query_names(
         &self,
         path: &DrivePath,
-        pattern: NamePattern,
+        filter: NameFilter,
         page: PageRequest,
         options: ReadOptions,
     ) -> DriveResult<SearchResult>;

@@ -38,8 +38,8 @@ impl TreeEntry {
 
 /// Text that a name contains, or a shell pattern for the whole name. Letter case is ignored.
 ///
-/// A pattern with `/` is compared with as many of a path's last names.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+/// A pattern with `/` is compared with as many of a path's last names. The default matches every name.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
 pub struct NamePattern {
     text: String,
@@ -85,6 +85,28 @@ impl NamePattern {
         let options = MatchOptions { require_literal_separator: true, ..MatchOptions::new() };
         let matches_glob = |text| self.glob.as_ref().is_some_and(|glob| glob.matches_with(text, options));
         names.contains(&self.folded_text) || matches_glob(names) || matches_glob(path)
+    }
+}
+
+/// Selects entries.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NameFilter {
+    /// What their names match.
+    pub pattern: NamePattern,
+    /// Whether they must be conflict copies.
+    pub is_conflict: bool,
+}
+
+impl From<NamePattern> for NameFilter {
+    fn from(pattern: NamePattern) -> Self {
+        Self { pattern, is_conflict: false }
+    }
+}
+
+impl NameFilter {
+    /// Returns whether this filter selects `listed`.
+    pub fn matches_entry(&self, listed: &TreeEntry) -> bool {
+        (!self.is_conflict || listed.entry.conflict.is_some()) && self.pattern.matches_folded_path(&listed.path.fold())
     }
 }
 

@@ -2,7 +2,7 @@
 
 use futures::TryStreamExt;
 use futures::future::join;
-use meshdrive_core::interface::{ChangeFilter, Drive, PageRequest, ReadOptions, TreeEntry, Usage};
+use meshdrive_core::interface::{ChangeFilter, Drive, NamePattern, PageRequest, ReadOptions, TreeEntry, Usage};
 
 use super::*;
 use crate::catalogs::check_catalogs;
@@ -33,7 +33,10 @@ async fn get_bytes(cluster: &Cluster, path: &str) -> DriveResult<(u64, u64)> {
 
 async fn find_names(cluster: &Cluster, pattern: &str) -> DriveResult<Vec<TreeEntry>> {
     let (laptop, page) = (cluster.get_services(LAPTOP).unwrap(), PageRequest::default());
-    Ok(laptop.query_names(&DrivePath::ROOT, pattern.parse()?, page, ReadOptions::default()).await?.entries)
+    Ok(laptop
+        .query_names(&DrivePath::ROOT, pattern.parse::<NamePattern>()?.into(), page, ReadOptions::default())
+        .await?
+        .entries)
 }
 
 #[test]
@@ -94,7 +97,14 @@ fn catalog_is_built_from_the_logs_and_a_laptop_stores_no_head_for_a_query() -> D
         let (root, options) = (&DrivePath::ROOT, ReadOptions::default());
         let usage = laptop.get_usage(root, DEFAULT_TIMEOUT).await?.usage;
         assert_eq!(usage, Usage { file_count: 400, directory_count: 4, current_bytes: 400, retained_bytes: 8 });
-        assert_eq!(laptop.query_names(root, "f77".parse()?, PageRequest::default(), options).await?.entries.len(), 1);
+        assert_eq!(
+            laptop
+                .query_names(root, "f77".parse::<NamePattern>()?.into(), PageRequest::default(), options)
+                .await?
+                .entries
+                .len(),
+            1
+        );
         assert_eq!(laptop.query_changes(root, ChangeFilter::default(), 1000, options).await?.versions.len(), 420);
         assert_eq!(laptop.heads.get_fingerprint().head_count, 0);
         assert_eq!(check_catalogs(&cluster).await, Ok(()));

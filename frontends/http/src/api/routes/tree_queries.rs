@@ -3,10 +3,10 @@
 use axum::Json;
 use axum::extract::State;
 use futures::{StreamExt, TryStreamExt};
-use meshdrive_client::trees::{walk_changes, walk_names};
+use meshdrive_client::trees::{allows_walk, walk_changes, walk_names};
 use meshdrive_client::wire::{ChangeQuery, PageQuery, ReadQuery, SearchQuery, WalkQuery};
 use meshdrive_core::interface::{
-    ChangeCursor, ChangeFilter, ChangeList, DriveError, NamePattern, PageRequest, ReadOptions, SearchResult, TreeUsage,
+    ChangeCursor, ChangeFilter, ChangeList, DriveError, NameFilter, PageRequest, ReadOptions, SearchResult, TreeUsage,
 };
 use meshdrive_core::path::DrivePath;
 
@@ -28,19 +28,20 @@ pub(super) fn select_limit(page: &PageRequest) -> usize {
 pub async fn search_tree(
     State(backend): State<Backend>,
     Parsed(path): Parsed<DrivePath>,
-    Parameters(SearchQuery { pattern }): Parameters<SearchQuery>,
+    Parameters(SearchQuery { pattern, conflicts }): Parameters<SearchQuery>,
     Parameters(WalkQuery { walk }): Parameters<WalkQuery>,
     Parsed(page): Parsed<PageRequest>,
     Parsed(ListingOptions(options)): Parsed<ListingOptions>,
 ) -> ApiResult<Json<SearchResult>> {
-    let (pattern, limit) = (NamePattern::try_from(pattern)?, select_limit(&page));
+    let (filter, limit) =
+        (NameFilter { pattern: pattern.try_into()?, is_conflict: conflicts == Some(true) }, select_limit(&page));
     // A walk has another order than a catalog, so it cannot continue at a cursor.
     let may_walk = walk != Some(false) && page.cursor.as_deref().is_none_or(str::is_empty);
-    let result = backend.drive.query_names(&path, pattern.clone(), page, options).await;
-    if result.is_ok() || !may_walk {
+    let result = backend.drive.query_names(&path, filter.clone(), page, options).await;
+    if !may_walk || !result.as_ref().is_err_and(allows_walk) {
         return Ok(Json(result?));
     }
-    let matches = walk_names(&*backend.drive, path, pattern, options);
+    let matches = walk_names(&*backend.drive, path, filter, options);
     let mut entries: Vec<_> = matches.take(limit + 1).try_collect().await.map_err(DriveError::from)?;
     let truncated = entries.len() > limit;
     entries.truncate(limit);
@@ -65,7 +66,7 @@ pub async fn list_changes(
     let cursor = page.cursor.as_deref().filter(|cursor| !cursor.is_empty()).map(str::parse).transpose()?;
     let (filter, limit) = (ChangeFilter { member, since_ns, cursor }, select_limit(&page));
     let result = backend.drive.query_changes(&path, filter.clone(), limit, options).await;
-    if result.is_ok() || walk == Some(false) {
+    if walk == Some(false) || !result.as_ref().is_err_and(allows_walk) {
         return Ok(Json(result?));
     }
     let mut versions = walk_changes(&*backend.drive, &path, &filter, limit + 1, options).await?;

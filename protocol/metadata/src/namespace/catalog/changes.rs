@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use meshdrive_core::environment::Table;
+use meshdrive_core::environment::{MonotonicTime, Table};
 use meshdrive_core::ids::{DirectoryId, FileKey, NameHash, PeerId, Version};
 use meshdrive_core::interface::{
     ChangeCursor, ChangeFilter, ChangeList, Consistency, DriveResult, FileId, MoveTracing, VersionInfo,
@@ -66,7 +66,7 @@ enum Step {
 /// The versions of one page, each with the path of its directory.
 pub(super) struct Changes {
     versions: Vec<(DrivePath, ChangeCursor)>,
-    has_more: bool,
+    next_cursor: Option<ChangeCursor>,
 }
 
 /// The steps of a merge, of which the last is the next.
@@ -74,11 +74,12 @@ type Steps = BTreeMap<(i64, bool, ChangeCursor), Step>;
 
 impl Catalog {
     /// Returns the newest `limit` versions below `root` that match `filter`. A move within `root` is one version.
+    /// The page ends early at `deadline`.
     pub(super) async fn scan_changes(
         &self,
         root: Target,
         filter: &ChangeFilter,
-        limit: usize,
+        (limit, deadline): (usize, MonotonicTime),
         shown: &mut ShownVersions,
     ) -> DriveResult<Changes> {
         let (mut steps, mut nodes, mut versions) = (Steps::new(), BTreeMap::new(), Vec::new());
@@ -86,7 +87,7 @@ impl Catalog {
         for &id in &root_ids {
             self.queue_directory(Node { id, path: root.path.clone(), links: root.links.clone() }, filter, &mut steps);
         }
-        let mut member_matches = BTreeMap::new();
+        let (mut member_matches, mut last_position) = (BTreeMap::new(), None);
         while let Some(((saved_ns, _, position), step)) = steps.pop_last()
             && filter.is_recent(saved_ns)
         {
@@ -109,6 +110,10 @@ impl Catalog {
                     row
                 }
             };
+            let next_cursor = last_position.replace(position);
+            if next_cursor.is_some() && self.namespace.environment.get_time() >= deadline {
+                return Ok(Changes { versions, next_cursor });
+            }
             let matches_author = || filter.matches_member(&self.namespace.get_member_and_peer_names(row.author).0);
             if !*member_matches.entry(row.author).or_insert_with(matches_author) {
                 continue;
@@ -116,14 +121,14 @@ impl Catalog {
             if row.moved_to.is_some_and(|destination| !self.list_ancestors(destination).is_disjoint(&root_ids)) {
                 shown.add_omitted_version(file_key, position.version);
             } else if versions.len() == limit {
-                return Ok(Changes { versions, has_more: true });
+                return Ok(Changes { versions, next_cursor });
             } else {
                 let Node { path, links, .. } = &nodes[&directory];
                 shown.add_versions(links.iter().copied().chain([(file_key, position.version)]));
                 versions.push((path.clone(), position));
             }
         }
-        Ok(Changes { versions, has_more: false })
+        Ok(Changes { versions, next_cursor: None })
     }
 
     /// Queues `node` at the time of its tree's newest save, unless all its saves precede the cursor.
@@ -155,11 +160,10 @@ impl Catalog {
 
     /// Describes `changes` as a history does. It omits the versions whose records no acceptor has any more.
     pub(super) async fn describe_changes(&self, changes: Changes, timeout: Duration) -> DriveResult<ChangeList> {
-        let Changes { versions, has_more } = changes;
-        let next_cursor = versions.last().filter(|_| has_more).map(|(_, position)| position.to_string());
+        let (versions, next_cursor) = (changes.versions, changes.next_cursor.map(|position| position.to_string()));
         let describe_change = |(parent, position)| self.describe_change(parent, position, timeout);
         let versions = stream::iter(versions).map(describe_change).buffered(MAX_CONCURRENT_READS).try_concat().await?;
-        Ok(ChangeList { versions, truncated: has_more, next_cursor })
+        Ok(ChangeList { versions, truncated: next_cursor.is_some(), next_cursor })
     }
 
     async fn describe_change(

@@ -28,6 +28,8 @@ pub(super) struct Item {
     /// The kind of `version`, or of what it has deleted.
     pub kind: FileKind,
     pub is_deleted: bool,
+    /// Whether it has the mark of a conflict copy, or a name like one. The roster decides whose name is a member's.
+    pub may_be_conflict: bool,
     /// The member who has saved the newest version that is no deletion.
     pub member: MemberId,
     pub size: u64,

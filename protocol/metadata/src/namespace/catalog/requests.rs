@@ -8,7 +8,7 @@ use bytes::Bytes;
 use meshdrive_core::environment::{Method, Priority, Request};
 use meshdrive_core::ids::{FileKey, PeerId, RosterVersion, Version};
 use meshdrive_core::interface::{
-    ChangeFilter, ChangeList, DriveError, DriveResult, FileId, FileKind, NamePattern, PageRequest, SearchResult,
+    ChangeFilter, ChangeList, DriveError, DriveResult, FileId, FileKind, NameFilter, PageRequest, SearchResult,
     TreeUsage,
 };
 use meshdrive_core::liveness::Liveness;
@@ -27,6 +27,8 @@ pub(super) const MAX_CONCURRENT_READS: usize = 256;
 const MAX_OMITTED_MOVES: usize = 8192;
 /// The longest wait of a server for another.
 const MAX_STEP_TIMEOUT: Duration = Duration::from_secs(5);
+/// A longer scan ends its reply with a cursor, so that other queries get their turn and the sender sees progress.
+const MAX_SCAN_DURATION: Duration = Duration::from_secs(2);
 /// A page of the longest paths has 12 MiB.
 const MAX_ANSWER_BYTES: usize = 16 << 20;
 /// Between the rounds of a query that has no other way to an answer.
@@ -34,7 +36,7 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(Serialize, Deserialize)]
 enum Query {
-    Names { pattern: NamePattern, has_deleted: bool, cursor: Option<FileKey>, limit: usize },
+    Names { filter: NameFilter, has_deleted: bool, cursor: Option<FileKey>, limit: usize },
     Changes { filter: ChangeFilter, limit: usize },
     Usage,
 }
@@ -101,21 +103,21 @@ fn decode_answer<T: DeserializeOwned>(frame: &[u8]) -> Option<T> {
 }
 
 impl Catalog {
-    /// Returns one page of the entries below the directory `path` that match `pattern`.
+    /// Returns one page of the entries below the directory `path` that match `filter`.
     pub async fn search_names(
         &self,
         path: &DrivePath,
-        (pattern, has_deleted): (NamePattern, bool),
+        (filter, has_deleted): (NameFilter, bool),
         page: &PageRequest,
         timeout: Duration,
     ) -> DriveResult<SearchResult> {
         let ((mut cursor, limit), mut entries) = (parse_page_request::<FileId>(page)?, Vec::new());
         loop {
-            let (pattern, after) = (pattern.clone(), cursor.map(|file_id| file_id.0));
-            let query = Query::Names { pattern, has_deleted, cursor: after, limit: limit - entries.len() };
+            let after = cursor.map(|file_id| file_id.0);
+            let query =
+                Query::Names { filter: filter.clone(), has_deleted, cursor: after, limit: limit - entries.len() };
             let mut part: SearchResult = self.ask_servers(&QueryCatalog { path: path.clone(), query, timeout }).await?;
-            entries.append(&mut part.entries);
-            // Many deleted names end a reply early.
+            entries.extend(part.entries.drain(..).filter(|listed| filter.matches_entry(listed)));
             match &part.next_cursor {
                 Some(next_cursor) if entries.len() < limit => cursor = Some(next_cursor.parse()?),
                 _ => return Ok(SearchResult { entries, ..part }),
@@ -127,11 +129,20 @@ impl Catalog {
     pub async fn list_changes(
         &self,
         path: &DrivePath,
-        filter: ChangeFilter,
+        mut filter: ChangeFilter,
         limit: usize,
         timeout: Duration,
     ) -> DriveResult<ChangeList> {
-        self.ask_servers(&QueryCatalog { path: path.clone(), query: Query::Changes { filter, limit }, timeout }).await
+        let (limit, mut versions) = (limit.clamp(1, MAX_PAGE_LENGTH), Vec::new());
+        loop {
+            let query = Query::Changes { filter: filter.clone(), limit: limit - versions.len() };
+            let mut part: ChangeList = self.ask_servers(&QueryCatalog { path: path.clone(), query, timeout }).await?;
+            versions.append(&mut part.versions);
+            match &part.next_cursor {
+                Some(next_cursor) if versions.len() < limit => filter.cursor = Some(next_cursor.parse()?),
+                _ => return Ok(ChangeList { versions, ..part }),
+            }
+        }
     }
 
     /// Returns the totals of the file or tree at `path`.
@@ -170,6 +181,11 @@ impl Catalog {
                     Ok(Err(refusal @ (DriveError::NotFound { .. } | DriveError::PathConflict(_)))) => {
                         return Err(refusal);
                     }
+                    Ok(Err(overload @ DriveError::Overloaded(_))) => {
+                        error = overload;
+                        continue;
+                    }
+                    _ if matches!(error, DriveError::Overloaded(_)) => continue,
                     Ok(Err(cause)) => {
                         error = describe_failure(&cause);
                         continue;
@@ -198,10 +214,10 @@ impl Catalog {
     }
 
     async fn answer_query(&self, sender: PeerId, request: QueryCatalog) -> DriveResult<CatalogReply> {
-        let Namespace { roster, heads, metadata_reader, .. } = &*self.namespace;
+        let Namespace { environment, roster, heads, metadata_reader, .. } = &*self.namespace;
         let (QueryCatalog { path, query, .. }, timeout) = (&request, request.timeout.min(MAX_STEP_TIMEOUT));
-        let build_overload_error = |_| DriveError::Overloaded("it has too many queries".to_owned());
-        let _permit = self.query_permits.try_acquire().map_err(build_overload_error)?;
+        let build_overload_error = || DriveError::Overloaded("the servers have too many queries of trees".to_owned());
+        let _permit = self.query_permits.try_acquire().map_err(|_| build_overload_error())?;
         let check_scan = || match heads.is_initial_scan_complete() {
             true => Ok(()),
             false => Err(DriveError::CatchingUp("it is being built".to_owned())),
@@ -209,12 +225,14 @@ impl Catalog {
         check_scan()?;
         // The sender may have seen any version that was decided before its request.
         metadata_reader.sync_drive(timeout).await.map_err(convert_read_error)?;
-        let guard = self.table_lock.lock().await;
+        let guard =
+            environment.run_with_timeout(timeout, self.table_lock.lock()).await.map_err(|_| build_overload_error())?;
         check_scan()?;
         self.update_tables(timeout).await?;
         let root = self.find_target(path)?.ok_or_else(|| build_not_found(path, None))?;
         let is_file = root.item.as_ref().is_some_and(|item| item.kind == FileKind::File);
         let (mut shown, is_deleted) = (ShownVersions::default(), !root.is_current);
+        let deadline = environment.get_time() + MAX_SCAN_DURATION.min(request.timeout / 4);
         let answer = match *query {
             Query::Usage => {
                 let usage = self.sum_usage(root, &mut shown).await;
@@ -225,14 +243,15 @@ impl Catalog {
             }
             Query::Names { has_deleted: false, .. } if is_deleted => return Err(build_not_found(path, None)),
             _ if is_file => return Err(build_conflict(path, "is a file, not a directory")),
-            Query::Names { ref pattern, has_deleted, cursor, limit } => {
-                let page = (cursor, limit.clamp(1, MAX_PAGE_LENGTH));
-                let matches = self.scan_names((path, root), (pattern, has_deleted), page, &mut shown).await?;
+            Query::Names { ref filter, has_deleted, cursor, limit } => {
+                let page = (cursor, limit.clamp(1, MAX_PAGE_LENGTH), deadline);
+                let matches = self.scan_names((path, root), (filter, has_deleted), page, &mut shown).await?;
                 drop(guard);
                 encode_answer(&self.describe_matches(matches, timeout).await?)
             }
             Query::Changes { ref filter, limit } => {
-                let changes = self.scan_changes(root, filter, limit.clamp(1, MAX_PAGE_LENGTH), &mut shown).await?;
+                let changes =
+                    self.scan_changes(root, filter, (limit.clamp(1, MAX_PAGE_LENGTH), deadline), &mut shown).await?;
                 drop(guard);
                 encode_answer(&self.describe_changes(changes, timeout).await?)
             }

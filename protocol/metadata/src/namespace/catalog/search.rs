@@ -4,8 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
+use meshdrive_core::environment::MonotonicTime;
 use meshdrive_core::ids::{FileKey, Version};
-use meshdrive_core::interface::{DriveError, DriveResult, FileId, NamePattern, SearchResult, TreeEntry};
+use meshdrive_core::interface::{DriveError, DriveResult, FileId, NameFilter, SearchResult, TreeEntry};
 use meshdrive_core::path::{DrivePath, fold_name};
 
 use super::Catalog;
@@ -25,11 +26,12 @@ pub(super) struct Matches {
 
 impl Catalog {
     /// Returns at most `limit` matches below `root`, which is at `path`. They follow `cursor` in depth-first order.
+    /// The page ends early at `deadline`.
     pub(super) async fn scan_names(
         &self,
         (path, root): (&DrivePath, Target),
-        (pattern, has_deleted): (&NamePattern, bool),
-        (mut cursor, limit): (Option<FileKey>, usize),
+        (filter, has_deleted): (&NameFilter, bool),
+        (mut cursor, limit, deadline): (Option<FileKey>, usize, MonotonicTime),
         shown: &mut ShownVersions,
     ) -> DriveResult<Matches> {
         let root_count = if has_deleted { root.directories.len() } else { 1 };
@@ -53,9 +55,10 @@ impl Catalog {
             let mut folded_path = if node.path.is_root() { String::new() } else { node.path.fold() + "/" };
             let prefix_length = folded_path.len();
             for items in self.iterate_pages(node.id, after) {
-                for item in items {
+                let page_end = items.last().map(|item| FileKey { directory: node.id, name_hash: item.name_hash });
+                for item in items.into_iter().filter(|item| item.may_be_conflict || !filter.is_conflict) {
                     folded_path.replace_range(prefix_length.., &fold_name(&item.name));
-                    if !pattern.matches_folded_path(&folded_path) {
+                    if !filter.pattern.matches_folded_path(&folded_path) {
                         continue;
                     }
                     let (file_key, is_omitted) =
@@ -73,6 +76,9 @@ impl Catalog {
                     if shown.omitted.len() == MAX_OMITTED_COUNT {
                         return Ok(Matches { logs, has_deleted, next_cursor: last_key.map(FileId) });
                     }
+                }
+                if page_end.is_some() && self.namespace.environment.get_time() >= deadline {
+                    return Ok(Matches { logs, has_deleted, next_cursor: page_end.map(FileId) });
                 }
                 self.count_rows(1).await;
             }

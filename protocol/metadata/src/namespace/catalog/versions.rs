@@ -5,6 +5,7 @@ use std::ops::{Bound, RangeInclusive};
 use std::time::Duration;
 
 use meshdrive_consensus::paxos::MAX_VERSIONS_PER_READ;
+use meshdrive_core::conflicts::Conflict;
 use meshdrive_core::content::TreeRoot;
 use meshdrive_core::entry::{ContentId, Entry, EntryKind};
 use meshdrive_core::environment::{Table, WriteBatch};
@@ -183,6 +184,7 @@ fn add_version(
         version: 0,
         kind: FileKind::File,
         is_deleted: true,
+        may_be_conflict: false,
         member,
         size: 0,
         retained_bytes: 0,
@@ -208,6 +210,7 @@ fn add_version(
     Item {
         version: entry.version,
         is_deleted: entry.is_tombstone(),
+        may_be_conflict: manifest.conflict.is_some() || Conflict::parse_name(&manifest.name, |_| true).is_some(),
         size: row.size,
         times_ns: row.saved_ns.min(*item.times_ns.start())..=row.saved_ns.max(*item.times_ns.end()),
         directory_id: entry.directory_id,
