@@ -40,7 +40,7 @@ done
 wait
 
 print_row() {
-    printf '%-16s %8s %6s %6s %5s %10s %10s %8s %7s\n' "$@"
+    printf '%-16s %8s %6s %6s %5s %10s %10s %8s %11s\n' "$@"
 }
 
 print_row row saved failed copies time save_p99 lease_p99 not_live metered

@@ -18,5 +18,27 @@ They also overtook the content that their votes needed, so servers filled their 
 
 **Test.** `file_set_whose_records_take_longer_than_the_timeout_is_saved`.
 
-**Open.** On a link of 0.1 Mbit/s that drops packets, the set still fails (4 of 4 runs of 9eac810), although a set of 2 files is saved. `file_set_on_slow_uplink.py` shows that. The shorter intents of 0.3.0 let some runs pass, in about 3 minutes, but 4 of the last 5 failed.
-Its first rate of 0.5 Mbit/s fails on d17f4ca (2 of 2) and passes on 9eac810 (5 of 5, in about 50 s). So do 0.4, 0.3 and 0.2 Mbit/s, in one run each, the last in 150 s.
+## At 0.1 Mbit/s
+
+On a link of 0.1 Mbit/s with a queue of 64 KB, the set still failed (4 of 4 runs of 9eac810). With the shorter intents, 2 of 6 runs failed, and the others took 126 to 167 s.
+`RUST_LOG=meshdrive_messages=trace` showed that the link was never the limit. Each failure was one step that was still taken for all 64 parts at once. It filled the queue for 5 s, so
+every connection counted as stalled, and the transport failed all requests after 3 s.
+
+The rule: *no step of a large transaction sends one request for each part at once.*
+
+| Step | Burst | Change |
+| --- | --- | --- |
+| Renewal of receipts that are over 2 s old | 320 requests. 128 had the content again, because the receipts of the 2 spares arrive after the collection has ended. | The same batches as for the intents. A late receipt is recorded. |
+| The writer's no-ops that settle the intents, 1 s after the commit | 440 KB, beside the confirmations that the reply needs. The outcome was then unknown. | The servers settle a large transaction, as they do after a crash. |
+| Confirmation of the holders before the reply, twice | 192 requests each time | The questions to one holder share a request. |
+
+After the first two changes, 2 of 6 runs still failed, both in the third step. A request that has been sent now also waits longer for a stalled link while all links are delayed.
+With all changes, 9 of 9 runs passed, and the 6 timed ones took 132 to 139 s. The last two changes were not run apart.
+
+| Option | Verdict |
+| --- | --- |
+| A smaller congestion window for urgent messages behind a long queue | Not built. On a LAN an unused window recovers within 100 ms, so the next burst would find it open. |
+| Three copies instead of five for a large set | Not built. The receipts in each of the 5 proposals of an intent cost what the two copies do. |
+| The first batch's length from the time that the content took | Not built. A set of deletions has no content. |
+
+**Wrong guess:** that the intents were still too many. They took a steady 60 s in every run.

@@ -68,6 +68,19 @@ A file of 10 KB cost 23 KB: 8.7 KB of messages, and about 190 bytes of packets a
 A slow site now leaves the first row to the announcement, and the saves of a backlog carry no plan for a push. That gives 18.7 KB, and still misses the goal of 16.
 Two options were not built. Committing many files in one request removes the third row and most packets. Or the site tunnel could send a repeated payload as its hash, for an estimated 15 KB a file.
 
+## Content at a metered site
+
+An idle LTE site received 2.6% of a head office's import. A trace by method of 600 files showed mostly records, which every server gets, but also 55 files of 20 KB. With only two fibre sites
+that site has acceptors, and a fast commit sends them the content. The writer stopped that only when it counted as importing, at 100 saves or 8 MB a second, so a slower import never did.
+
+| Option | Verdict |
+| --- | --- |
+| Never send content to a slow acceptor | Not built. Every small save of such a drive would take two round trips. |
+| Only if no other save is in progress | Not built. `cp -r` on the mount saves one file at a time. |
+| A budget of 4 saves and 64 KB a second, which every save is charged to | Chosen. An import exceeds it within its first 64 KB. |
+
+The benchmark now counts content apart: 0.00% of that import in one run, beside 2.8% of records and idle traffic.
+
 ## Costs
 
 - A save that finds a backlog takes one more round trip, has no forward error correction, and is not pushed.

@@ -74,6 +74,7 @@ impl Network {
                         let deadline = active_routes
                             .iter()
                             .map(|route| route.link.get_recovery_deadline(search_time))
+                            .map(|deadline| deadline + self.get_congestion_allowance())
                             .fold(deadline, Instant::max);
                         if search_time >= deadline {
                             return Err(search.into_failure());

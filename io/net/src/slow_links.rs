@@ -15,6 +15,8 @@ use crate::Network;
 const MIN_SLOW_DELAY: Duration = Duration::from_millis(20);
 /// A slow link has more than this multiple of the median delay.
 const SLOW_DELAY_FACTOR: u32 = 4;
+/// With the usual wait for a route, this covers a queue of 64 KB at 64 kbit/s.
+const MAX_CONGESTION_ALLOWANCE: Duration = Duration::from_secs(5);
 const MEDIAN_LIFETIME: Duration = Duration::from_millis(100);
 
 /// The median queueing delay of the links to servers, and when it was computed.
@@ -33,6 +35,12 @@ impl Network {
             link.probe_requested.notify_one();
         }
         is_slow
+    }
+
+    /// Returns how much longer a request that has been sent waits for its stalled link. If all links are delayed, its
+    /// packets are probably in a queue that is still growing, and failing it would only send it again.
+    pub(crate) fn get_congestion_allowance(&self) -> Duration {
+        (SLOW_DELAY_FACTOR * self.get_median_delay()).min(MAX_CONGESTION_ALLOWANCE)
     }
 
     pub(crate) fn get_median_delay(&self) -> Duration {

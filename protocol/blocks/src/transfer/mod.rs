@@ -46,10 +46,10 @@ pub use self::memory_budget::{MemoryBudget, MemoryReservation, MemoryShare};
 use self::messages::{PingReply, PingRequest};
 use self::metrics::TrafficCounter;
 use self::monitor::{ActivityTable, ContentCall, Tolerance};
-pub use self::policy::MAX_SHORT_BYTES;
 pub(crate) use self::policy::placement::Assignment;
 pub use self::policy::placement::Placement;
 use self::policy::placement::Planner;
+pub use self::policy::{MAX_SHORT_BYTES, is_inline_length};
 use self::progress::OpenRequests;
 use self::push::{PushBudget, PushSubscriptions, RecentTrees};
 pub use self::tree_walk::TreeWalk;
@@ -72,6 +72,7 @@ pub struct BlockService {
     pub(crate) open_requests: OpenRequests,
     /// Limits the saves of this peer that spend extra bandwidth to cut latency.
     pub(crate) eager_save_budget: Mutex<TokenBucket>,
+    pub(crate) occasional_save_budget: Mutex<TokenBucket>,
     pub(crate) push_budget: Mutex<PushBudget>,
     pub(crate) recent_trees: RecentTrees,
     recent_receipts: RecentReceipts,
@@ -105,6 +106,7 @@ impl BlockService {
             memory_budget: Arc::default(),
             open_requests: OpenRequests::default(),
             eager_save_budget: Mutex::default(),
+            occasional_save_budget: Mutex::default(),
             push_budget: Mutex::default(),
             recent_trees: RecentTrees::default(),
             recent_receipts: RecentReceipts::default(),
@@ -202,7 +204,7 @@ impl BlockService {
     }
 
     /// Returns the measured state of this peer's uplink, or else what its link class suggests.
-    pub(crate) fn get_uplink_state(&self) -> UplinkState {
+    pub fn get_uplink_state(&self) -> UplinkState {
         self.environment.transport.get_uplink_state().unwrap_or_else(|| {
             let link = self.get_topology().get_link_class(self.environment.peer_id);
             UplinkState { bytes_per_second: link.get_upload_rate(), is_busy: false }

@@ -10,6 +10,7 @@ use meshdrive_core::entry::EntryKind;
 use meshdrive_core::ids::{FileKey, Version};
 use meshdrive_core::interface::{DriveError, DriveResult, VersionInfo};
 
+use crate::namespace::pacing::MAX_UNPACED_COUNT;
 use crate::namespace::transactions::TransactionPlan;
 use crate::namespace::versions::{LogState, NewVersion};
 use crate::namespace::writes::Probe;
@@ -100,7 +101,11 @@ impl<B: ContentBuilder> TransactionPlan for FileSetPlan<'_, B> {
                 Ok(NewVersion { content, ..empty_file }.with_attributes(write.get_attributes()))
             });
         }
-        try_join_all(versions).await
+        // A copy collects receipts, and so does content whose receipts have aged.
+        match versions.len() <= MAX_UNPACED_COUNT {
+            true => try_join_all(versions).await,
+            false => self.writes[0].namespace.run_paced(versions).await,
+        }
     }
 
     fn wait_for_receipts(&self, index: usize) -> BoxFuture<'static, Option<Content>> {

@@ -24,6 +24,7 @@ mod marks;
 mod moved_retries;
 mod moves;
 mod orphans;
+mod pacing;
 mod past_trees;
 mod reads;
 mod replaced_trees;

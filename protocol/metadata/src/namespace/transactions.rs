@@ -18,6 +18,7 @@ use meshdrive_core::ids::{FileKey, RequestId, Signature, TransactionId};
 use meshdrive_core::interface::{DriveError, DriveResult, VersionInfo};
 use meshdrive_core::record::{Intent, LogId};
 
+use crate::namespace::pacing::MAX_UNPACED_COUNT;
 use crate::namespace::versions::{LogState, NewVersion};
 use crate::namespace::writes::{Probe, WriteOrigin};
 use crate::namespace::{FileVersion, Namespace, PendingWrite};
@@ -27,10 +28,6 @@ const MIN_RETRY_DELAY: Duration = Duration::from_millis(10);
 /// In a larger transaction each secondary names only the primary, so that the records grow linearly. Up to this size,
 /// a reader finds all parts from any one in a single lookup.
 const MAX_FULLY_LINKED_PARTS: usize = 6;
-/// Up to this many intents are committed at once, beside their content.
-const MAX_UNPACED_INTENT_COUNT: usize = 12;
-/// How long each batch of a larger transaction's intents should take.
-const INTENT_BATCH_DURATION: Duration = Duration::from_secs(1);
 
 /// Decides what a transaction writes.
 #[async_trait]
@@ -192,7 +189,8 @@ impl Namespace {
             return Err(AttemptError::Aborted);
         }
         let committed = primary.commit_primary().await?;
-        for (part, intent) in secondaries.iter().zip(&intents) {
+        // The servers settle a large transaction. Its no-ops would take this peer's uplink from the reply's confirmations.
+        for (part, intent) in secondaries.iter().zip(&intents).filter(|_| intents.len() <= MAX_UNPACED_COUNT) {
             self.settle_intent(part.base.file_key, intent.record.slot, &part.write.options);
         }
         let mut versions = Vec::new();
@@ -206,25 +204,12 @@ impl Namespace {
         Ok((committed, versions))
     }
 
-    /// Commits the intents of `parts`.
-    ///
-    /// Those of a large file set would queue on a slow uplink for longer than a commit
-    /// may take. They follow the content, in batches whose length adapts to the link.
-    async fn commit_intents(&self, mut parts: &[Part<'_>], primary: &LogState) -> Result<Vec<Committed>, AttemptError> {
-        let (mut intents, mut batch_length) = (Vec::new(), parts.len() as f64);
-        if parts.len() > MAX_UNPACED_INTENT_COUNT {
+    /// Commits the intents of `parts`. Those of a large transaction follow its content, which they would overtake.
+    async fn commit_intents(&self, parts: &[Part<'_>], primary: &LogState) -> Result<Vec<Committed>, AttemptError> {
+        if parts.len() > MAX_UNPACED_COUNT {
             join_all(parts.iter().map(|part| part.receipts.clone())).await;
-            batch_length = 2.0;
         }
-        while let Some(batch @ [_, ..]) = parts.split_off(..parts.len().min(batch_length as usize)) {
-            let start_time = self.environment.get_time();
-            for intent in join_all(batch.iter().map(|part| part.commit_intent(primary))).await {
-                intents.push(intent?);
-            }
-            let growth = INTENT_BATCH_DURATION.div_duration_f64(self.environment.get_time() - start_time);
-            batch_length = (batch_length * growth.min(2.0)).max(1.0);
-        }
-        Ok(intents)
+        self.run_paced(Vec::from_iter(parts.iter().map(|part| part.commit_intent(primary)))).await
     }
 
     async fn acknowledge_transaction(

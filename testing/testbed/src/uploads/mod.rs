@@ -149,6 +149,7 @@ pub async fn measure_uploads(options: &UploadOptions) -> Result<UploadReport> {
     let quiet_probes = prober.measure_quiet().await;
 
     let read_counters = || [WRITER_SITE, METERED_SITE].map(|site| wan.get_counters(site));
+    let initial_content_bytes = count_metered_content(&fleet).await?;
     let (initial_counters, start_time) = (read_counters(), Instant::now());
     let upload = join_all(writers.iter().zip(&sources).map(async |(writer, source)| {
         let result = timeout(options.time_limit, options.interface.copy_directory(&fleet, writer, source)).await;
@@ -175,6 +176,7 @@ pub async fn measure_uploads(options: &UploadOptions) -> Result<UploadReport> {
         file_count: options.files * options.laptops,
         sent_bytes: final_counters[0].sent_bytes - initial_counters[0].sent_bytes,
         metered_bytes: final_counters[1].received_bytes - initial_counters[1].received_bytes,
+        metered_content_bytes: count_metered_content(&fleet).await?.saturating_sub(initial_content_bytes),
         duration,
         quiet_probes,
         busy_probes,
@@ -189,6 +191,16 @@ pub async fn measure_uploads(options: &UploadOptions) -> Result<UploadReport> {
     }
     report.copy_time = options.compute_copy_time(report.saved_bytes);
     Ok(report)
+}
+
+/// Returns the bytes of the objects that the metered site has received from other sites.
+async fn count_metered_content(fleet: &Fleet) -> Result<u64> {
+    let mut byte_count = 0.0;
+    for peer in fleet.peers.iter().filter(|peer| peer.spec.site == fleet.sites[METERED_SITE].name) {
+        let metrics = peer.client.get_metrics().await?;
+        byte_count += sum_metric(&metrics, "meshdrive_chunk_received_bytes_total{scope=\"wan\"").unwrap_or(0.0);
+    }
+    Ok(byte_count as u64)
 }
 
 async fn wait_until_idle(wan: &Wan) {

@@ -24,6 +24,8 @@ pub struct UploadReport {
     pub sent_bytes: u64,
     /// All that an idle site on LTE has received meanwhile.
     pub metered_bytes: u64,
+    /// The objects among them.
+    pub metered_content_bytes: u64,
     /// From the start until the last laptop was done.
     pub duration: Duration,
     /// The time that `saved_bytes` take on the uplink, without any header.
@@ -52,7 +54,7 @@ impl fmt::Display for UploadReport {
         };
         write!(
             formatter,
-            "{}/{} {} {:.2} {:.2} {} {} {} {:.1}%",
+            "{}/{} {} {:.2} {:.2} {} {} {} {:.2}/{:.1}%",
             self.saved_count,
             self.file_count,
             self.failed_save_count,
@@ -61,6 +63,7 @@ impl fmt::Display for UploadReport {
             format_p99(quiet.saves, busy.saves),
             format_p99(quiet.renewals, busy.renewals),
             busy.missed_liveness_count,
+            100.0 * self.metered_content_bytes as f64 / self.saved_bytes as f64,
             100.0 * self.metered_bytes as f64 / self.saved_bytes as f64,
         )
     }

@@ -107,12 +107,18 @@ impl<'a> Delivery<'a> {
         has_capacity || (length <= MAX_NEGLIGIBLE_BYTES && !self.schedule.queue.is_backlogged)
     }
 
+    /// Returns a function that records that the server of `assignment` has the new objects of its share. A spare's
+    /// receipt arrives after the collection has ended.
+    pub fn prepare_acknowledgement(&self, Assignment { peer, stripes }: Assignment) -> impl FnOnce() + use<> {
+        let share = self.objects.iter().filter(|(object, _)| is_in_share(*object, stripes));
+        let (keys, log) = (Vec::from_iter(share.map(|(object, _)| (peer, object.id))), self.upload.deliveries.clone());
+        move || log.lock().acknowledged.extend(keys)
+    }
+
     /// Records that the server of `assignment` has its share.
     pub fn record_receipt(&mut self, Assignment { peer, stripes }: Assignment) {
-        let share = self.objects.iter().filter(|(object, _)| is_in_share(*object, stripes));
         let mut log = self.upload.deliveries.lock();
         log.holders.add_stripes(peer, stripes);
-        log.acknowledged.extend(share.map(|(object, _)| (peer, object.id)));
         // A receiver's receipt may overtake the acknowledgements of the fragments.
         if self.export.take_if(|export| export.receivers.contains(&peer)).is_some() {
             log.exported_ids.extend(self.objects.iter().map(|(object, _)| object.id));

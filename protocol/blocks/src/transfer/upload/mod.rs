@@ -105,7 +105,7 @@ pub struct Upload {
     attempt: Option<UploadAttempt>,
     protection: Arc<Protection>,
     mode: Mutex<Mode>,
-    deliveries: Mutex<DeliveryLog>,
+    deliveries: Arc<Mutex<DeliveryLog>>,
     inline_reservation: Mutex<Option<MemoryReservation>>,
     /// The last tree of which the voters were sent only the delta.
     delta_root: Mutex<Option<TreeRoot>>,
@@ -155,7 +155,7 @@ impl BlockService {
             attempt: None,
             protection: Arc::new(self.store.protect([])),
             mode: Mutex::new(Mode::Inline { objects: BTreeMap::new(), length: 0 }),
-            deliveries: Mutex::default(),
+            deliveries: Arc::default(),
             inline_reservation: Mutex::default(),
             delta_root: Mutex::default(),
             schedule: OnceLock::new(),
@@ -202,11 +202,11 @@ impl Upload {
         Some(&self.options.voters[..]).filter(|_| is_small && self.may_use_voters())
     }
 
-    /// An import is committed in two round trips if one would send it to a slow site, whose bytes may be metered.
+    /// A series of saves is committed in two round trips if one would send it to a slow site, whose bytes may be metered.
     fn may_use_voters(&self) -> bool {
         let (topology, voters) = (self.block_service.get_topology(), &self.options.voters);
         let has_slow_voter = voters.iter().any(|&voter| is_behind_slow_link(&topology, voter));
-        !(voters.is_empty() || (has_slow_voter && self.get_schedule().is_import))
+        !voters.is_empty() && (!has_slow_voter || self.get_schedule().is_occasional)
     }
 
     /// Decides on the first call, which must follow the body's last chunk.
@@ -316,10 +316,7 @@ impl Upload {
         base: Option<&Content>,
     ) -> Result<(Content, Vec<Signature>), ContentError> {
         let objects = self.load_inline_objects(tree.root).await?;
-        let placement = match self.get_stream() {
-            Some(stream) => Some(stream.flush().await?),
-            None => None,
-        };
+        let placement = self.flush_stream().await?;
         if placement.is_some() {
             self.block_service.push_index(self.options.file_key, tree.root).await;
         } else if base.is_some_and(|base| Placement::from_holders(&base.holders).is_striped()) {
@@ -330,10 +327,20 @@ impl Upload {
         ReceiptCollector::new(self, tree, base.as_ref(), placement, objects).collect().await
     }
 
-    /// Waits until a streamed upload has reached its holders.
-    pub async fn flush_stream(&self) -> Result<(), ContentError> {
-        let Some(stream) = self.get_stream() else { return Ok(()) };
-        stream.flush().await.map(drop)
+    /// Makes this new upload a stream to the servers of `placement`, as far as they are eligible.
+    pub fn begin_stream(&self, placement: Placement) -> Result<(), ContentError> {
+        *self.mode.lock() = Mode::Streamed(self.start_stream(placement)?);
+        Ok(())
+    }
+
+    fn start_stream(&self, placement: Placement) -> Result<Arc<UploadStream>, ContentError> {
+        UploadStream::start(&self.block_service, &self.options, placement, self.attempt, self.protection.clone())
+    }
+
+    /// Waits until a streamed upload has reached its holders, and returns them.
+    pub async fn flush_stream(&self) -> Result<Option<Placement>, ContentError> {
+        let Some(stream) = self.get_stream() else { return Ok(None) };
+        stream.flush().await.map(Some)
     }
 
     /// Waits until no object of an inline upload waits for the uplink any longer, so that a commit may begin. That needs
@@ -375,8 +382,8 @@ impl Upload {
                     objects.insert(object, Some(bytes));
                     return Ok(None);
                 }
-                let stream =
-                    UploadStream::start(&self.block_service, &self.options, self.attempt, self.protection.clone())?;
+                let holders = self.options.base.iter().flat_map(|base| &base.holders);
+                let stream = self.start_stream(Placement::from_holders(holders))?;
                 let buffered = std::mem::take(objects).into_iter().filter_map(|(object, bytes)| Some((object, bytes?)));
                 buffered.for_each(|(object, bytes)| stream.send_object(object, bytes));
                 *mode = Mode::Streamed(stream.clone());

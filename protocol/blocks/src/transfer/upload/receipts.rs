@@ -401,7 +401,14 @@ impl<'a> ReceiptCollector<'a> {
             (!request.objects.is_empty()).then(|| block_service.memory_budget.upload_progress.track_transit());
         let (caller, timeout) =
             (self.upload.block_service.clone(), self.upload.options.timeout + self.get_transit_allowance());
-        let call = async move { caller.call_peer(peer, request, timeout).await };
+        let record_acknowledgement = self.delivery.prepare_acknowledgement(assignment);
+        let call = async move {
+            let result = caller.call_peer(peer, request, timeout).await;
+            if matches!(result, Ok(ReceiptReply::Signed(..))) {
+                record_acknowledgement();
+            }
+            result
+        };
         let reply = self.start_call(peer, call).map(move |result| Event::Replied(assignment, result)).boxed();
         self.events.push(Box::pin(async move {
             let _transit = transit;

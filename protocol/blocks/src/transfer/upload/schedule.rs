@@ -5,15 +5,19 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use meshdrive_core::token_bucket::TokenBucket;
+use parking_lot::Mutex;
+
 use crate::transfer::BlockService;
 use crate::transfer::uplink_queue::{PendingBytes, QueueState, SizeClass};
 
-/// A writer's saves are eager up to this rate. Above it the writer is importing, and throughput matters more.
-const EAGER_SAVES_PER_SECOND: f64 = 100.0;
-/// The same limit in bytes.
-const EAGER_BYTES_PER_SECOND: f64 = 8e6;
-/// Saves are eager again at most this long after an import.
-const MAX_EAGER_DEBT: Duration = Duration::from_secs(1);
+/// A writer's saves are eager up to this many saves and bytes a second. Above that the writer is importing, and
+/// throughput matters more.
+const EAGER_RATES: (f64, f64) = (100.0, 8e6);
+/// They are occasional up to these rates, which a person who edits stays below and a copy of a directory exceeds at once.
+const OCCASIONAL_RATES: (f64, f64) = (4.0, 64e3);
+/// Saves are within a rate again at most this long after they have exceeded it.
+const MAX_DEBT: Duration = Duration::from_secs(1);
 /// Sites that are closer than this share a building. Neither extra copies nor extra round trips matter between them.
 pub const MIN_WAN_ROUND_TRIP_TIME: Duration = Duration::from_millis(5);
 
@@ -24,8 +28,10 @@ pub struct Schedule {
     pub queue: QueueState,
     /// Whether it has spare holders, and is pushed to the other sites.
     pub is_eager: bool,
-    /// Whether only one copy may leave the site, and none may go to a slow site that is not needed as a holder.
+    /// Whether only one copy may leave the site.
     pub is_import: bool,
+    /// Whether a copy may go to an acceptor at another slow site, whose bytes may be metered, to save a round trip.
+    pub is_occasional: bool,
 }
 
 impl Schedule {
@@ -33,17 +39,25 @@ impl Schedule {
     pub fn decide(block_service: &Arc<BlockService>, length: usize) -> (Self, Option<PendingBytes>) {
         let class = SizeClass::from_length(length);
         if length == 0 {
-            return (Self { class, queue: QueueState::default(), is_eager: false, is_import: false }, None);
+            let queue = QueueState::default();
+            return (Self { class, queue, is_eager: false, is_import: false, is_occasional: true }, None);
         }
         let (pending_bytes, queue) = block_service.add_pending_bytes(class, length);
-        let cost = Duration::from_secs_f64((length as f64 / EAGER_BYTES_PER_SECOND).max(1.0 / EAGER_SAVES_PER_SECOND));
-        let (mut budget, now) = (block_service.eager_save_budget.lock(), block_service.environment.get_time());
-        budget.charge_cost(cost, MAX_EAGER_DEBT, now);
-        let is_eager = budget.get_debt(now).is_zero() && (queue.is_empty || !queue.is_backlogged);
-        drop(budget);
+        let is_within = |budget: &Mutex<TokenBucket>, (save_rate, byte_rate): (f64, f64)| {
+            let (mut budget, now) = (budget.lock(), block_service.environment.get_time());
+            budget.charge_cost(
+                Duration::from_secs_f64((length as f64 / byte_rate).max(1.0 / save_rate)),
+                MAX_DEBT,
+                now,
+            );
+            budget.get_debt(now).is_zero()
+        };
+        let is_eager =
+            is_within(&block_service.eager_save_budget, EAGER_RATES) && (queue.is_empty || !queue.is_backlogged);
         let has_wan = || block_service.get_wan_round_trip_time() >= Some(MIN_WAN_ROUND_TRIP_TIME);
         let is_import = queue.is_backlogged || (!is_eager && has_wan());
-        (Self { class, queue, is_eager, is_import }, Some(pending_bytes))
+        let is_occasional = is_within(&block_service.occasional_save_budget, OCCASIONAL_RATES) && !is_import;
+        (Self { class, queue, is_eager, is_import, is_occasional }, Some(pending_bytes))
     }
 
     /// Returns whether the requests for receipts, and so the commit, wait until the fragments have arrived. Otherwise

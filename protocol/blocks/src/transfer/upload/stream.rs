@@ -70,16 +70,16 @@ pub struct UploadStream {
 }
 
 impl UploadStream {
-    /// Chooses the holders. Fails if the drive has too few servers.
+    /// Completes `placement`. Fails if the drive has too few servers.
     pub fn start(
         block_service: &Arc<BlockService>,
         options: &UploadOptions,
+        mut placement: Placement,
         attempt: Option<UploadAttempt>,
         protection: Arc<Protection>,
     ) -> Result<Arc<Self>, ContentError> {
         let topology = block_service.get_topology();
         let is_long = options.length.map(|length| is_long_transfer(length, topology.roster.chunk_size));
-        let mut placement = Placement::from_holders(options.base.iter().flat_map(|base| &base.holders));
         let is_striped = placement.is_striped() || is_long.unwrap_or(options.base.is_none());
         if is_striped && !placement.is_striped() {
             placement = Placement::default();

@@ -2,39 +2,51 @@
 //!
 //! A save may wait long after a holder has signed: for a slower holder, for a quorum, or for its client's retry.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
+use futures::channel::oneshot;
 use futures::future::join_all;
 use hashlink::LruCache;
-use meshdrive_core::content::{Content, Holder, TreeRoot, count_replicas};
+use meshdrive_core::content::{Content, Holder, StripeSet, TreeRoot, count_replicas};
 use meshdrive_core::environment::MonotonicTime;
 use meshdrive_core::ids::{BootId, FileKey, PeerId};
 use parking_lot::Mutex;
 
 use crate::transfer::BlockService;
-use crate::transfer::messages::{ConfirmReply, ConfirmRequest};
+use crate::transfer::messages::{ConfirmReply, ConfirmRequest, MAX_REQUEST_ITEMS};
 
 /// The holder of an older receipt is asked again. This bounds how long before a save's return a crash can go unnoticed.
 const MAX_UNVERIFIED_AGE: Duration = Duration::from_secs(2);
 const CONFIRM_TIMEOUT: Duration = Duration::from_secs(30);
+/// The parts of a file set ask within this time, and share a request. One each would overflow a slow uplink.
+const BATCH_DELAY: Duration = Duration::from_millis(1);
 /// A forgotten receipt costs one round trip.
 const MAX_RECENT_RECEIPTS: usize = 8192;
 
 type ReceiptKey = (FileKey, TreeRoot, PeerId);
+/// A tree, and the sender of the boot ID and the stripes with which its holder confirms it.
+type Question = ((FileKey, TreeRoot), oneshot::Sender<(BootId, StripeSet)>);
 
-/// The boot ID and the time of the latest receipts for this peer's saves.
-pub struct RecentReceipts(Mutex<LruCache<ReceiptKey, (BootId, MonotonicTime)>>);
+/// What this peer knows of the receipts for its saves.
+pub struct RecentReceipts {
+    /// The boot ID and the time of the latest ones.
+    times: Mutex<LruCache<ReceiptKey, (BootId, MonotonicTime)>>,
+    /// For each holder, the questions of its next request.
+    questions: Mutex<BTreeMap<PeerId, Vec<Question>>>,
+}
 
 impl Default for RecentReceipts {
     fn default() -> Self {
-        Self(Mutex::new(LruCache::new(MAX_RECENT_RECEIPTS)))
+        Self { times: Mutex::new(LruCache::new(MAX_RECENT_RECEIPTS)), questions: Mutex::default() }
     }
 }
 
 impl BlockService {
     /// Records that `holder` retained its share of `root` at `time`.
     pub fn record_receipt(&self, file_key: FileKey, root: TreeRoot, holder: &Holder, time: MonotonicTime) {
-        self.recent_receipts.0.lock().insert((file_key, root, holder.peer), (holder.boot_id, time));
+        self.recent_receipts.times.lock().insert((file_key, root, holder.peer), (holder.boot_id, time));
     }
 
     /// Asks all live servers for `root`. Unless they together retain every stripe, it returns the servers that are not
@@ -53,10 +65,10 @@ impl BlockService {
 
     /// Returns whether every holder of `content` retains its share. It asks those without a recent receipt from their
     /// current boot.
-    pub async fn verify_receipts(&self, file_key: FileKey, content: &Content) -> bool {
+    pub async fn verify_receipts(self: &Arc<Self>, file_key: FileKey, content: &Content) -> bool {
         let now = self.environment.get_time();
         let verify_holder = async |holder: &Holder| {
-            let receipt = self.recent_receipts.0.lock().peek(&(file_key, content.root, holder.peer)).copied();
+            let receipt = self.recent_receipts.times.lock().peek(&(file_key, content.root, holder.peer)).copied();
             let is_recent = |(boot_id, time): (BootId, MonotonicTime)| {
                 self.liveness.get_boot_id(holder.peer) == Some(boot_id)
                     && now.saturating_sub(time) <= MAX_UNVERIFIED_AGE
@@ -64,15 +76,10 @@ impl BlockService {
             if receipt.is_some_and(is_recent) {
                 return true;
             }
-            let request = ConfirmRequest { trees: vec![(file_key, content.root)] };
-            let reply = match self.liveness.is_live(holder.peer) {
-                // A holder that is only busy must not be replaced, because that would add to the load.
-                true => self.environment.call_while_live(&*self.liveness, holder.peer, &request, CONFIRM_TIMEOUT).await,
-                // Liveness lags when this peer has just reconnected.
-                false => self.call_while_responsive(holder.peer, request, CONFIRM_TIMEOUT).await,
+            let Ok((boot_id, stripes)) = self.ask_holder(holder.peer, (file_key, content.root)).await else {
+                return false;
             };
-            let Ok(ConfirmReply { boot_id, stripes, .. }) = reply else { return false };
-            let is_retained = stripes.first().is_some_and(|stripes| holder.stripes.0 & !stripes.0 == 0);
+            let is_retained = holder.stripes.0 & !stripes.0 == 0;
             if is_retained {
                 self.record_receipt(
                     file_key,
@@ -84,5 +91,36 @@ impl BlockService {
             is_retained
         };
         join_all(content.holders.iter().map(verify_holder)).await.into_iter().all(|is_valid| is_valid)
+    }
+
+    /// Adds `tree` to the next request to `server`. The result is cancelled if that fails.
+    fn ask_holder(
+        self: &Arc<Self>,
+        server: PeerId,
+        tree: (FileKey, TreeRoot),
+    ) -> oneshot::Receiver<(BootId, StripeSet)> {
+        let ((sender, receiver), mut questions) = (oneshot::channel(), self.recent_receipts.questions.lock());
+        if !questions.contains_key(&server) {
+            self.environment.spawn(self.clone().send_questions(server));
+        }
+        questions.entry(server).or_default().push((tree, sender));
+        receiver
+    }
+
+    async fn send_questions(self: Arc<Self>, server: PeerId) {
+        self.environment.sleep(BATCH_DELAY).await;
+        let mut questions = self.recent_receipts.questions.lock().remove(&server).unwrap_or_default();
+        while !questions.is_empty() {
+            let (trees, senders): (_, Vec<_>) = questions.drain(..questions.len().min(MAX_REQUEST_ITEMS)).unzip();
+            let request = ConfirmRequest { trees };
+            let reply = match self.liveness.is_live(server) {
+                // A holder that is only busy must not be replaced, because that would add to the load.
+                true => self.environment.call_while_live(&*self.liveness, server, &request, CONFIRM_TIMEOUT).await,
+                // Liveness lags when this peer has just reconnected.
+                false => self.call_while_responsive(server, request, CONFIRM_TIMEOUT).await,
+            };
+            let Ok(ConfirmReply { boot_id, stripes, .. }) = reply else { return };
+            senders.into_iter().zip(stripes).for_each(|(sender, stripes)| _ = sender.send((boot_id, stripes)));
+        }
     }
 }
