@@ -78,10 +78,13 @@ for fault in "${faults[@]}"; do
         --profile fibre --sites 4 --servers 8 --laptops 8 --workload creates --files 100 --size 64KiB --rate "${RATE:-50}" \
         --warmup 3s --duration 45s --victims "${VICTIM:-server-0}" --fault command --fault-command "inject_$fault" \
         &> "$fault.log" || echo "$fault: exit status $?. $(tail -n 1 "$fault.log")"
+    fault_start=$(jq --null-input 'first(inputs | .fault.start | values)' "$fault/record.jsonl")
     rm -rf --one-file-system "$fault"
-    jq --raw-output --arg fault "$fault" '
+    jq --raw-output --arg fault "$fault" --argjson start "${fault_start:-0}" '
         def round_ms: if . then round else "failed" end;
-        [.. | objects | select(.save_to_read_ms and (.name | test("fault|during")))
+        [.slowest_trials[:12][] | "+\((.scheduled_start - $start) / 1e3 | round) writer \(.writer) "
+            + ([.saved_ms, .visible_ms, .fetch_ms] | map(round_ms | tostring) | join("/"))] as $slowest
+        | [.. | objects | select(.save_to_read_ms and (.name | test("fault|during")))
             | "\(.name): p50 \(.save_to_read_ms.p50 | round_ms), p99 \(.save_to_read_ms.p99 | round_ms) (saved \(.saved_ms.p99 | round_ms))"]
-        | "\($fault): \(join("; "))"' "$fault.json"
+        | "\($fault): \(join("; "))", "  slowest, in ms after the fault began, saved/visible/read: \($slowest | join(", "))"' "$fault.json"
 done

@@ -78,3 +78,28 @@ saved byte at the median, LTE sites 1.4 and the geostationary site 2.9.
   cause is the queue at downlinks, which several senders fill at once.
 - Every server still receives every record, so an idle slow site's traffic grows with the drive's saves.
 - Sharing a link with TCP, and routers with token buckets, were considered in the estimator's rules but not measured.
+
+## A queue that grows slowly
+
+Beside an upload through the web page at 5 Mbit/s, a colleague's saves had a p99 of 493 to 702 ms, against 191 to 245 before it. The times at which each message was sent and handled showed the one-way delay
+rise from 33 to 120 ms within 10 s, and stay there. The pacer sent 1% or 2% more than the link carries. A sample needs 4%, and after a second the queue counted as another program's, beside which the estimate grows.
+
+| Rule | p99 of saves; of renewals, during / before, in ms |
+| --- | --- |
+| None | 555 / 449; 321 / 292 |
+| A queue that stands for 300 ms is drained once, if the estimate is in full use | 557 / 279; 491 / 180 |
+| The same for the last *measured* rate, and again after each 1.5 s | 330 / 199; 295 / 168 |
+
+These are single runs of debug builds on a shared machine, whose load fell from the first row to the last. The first rule never fired, because the estimate grows until it is no longer in full use.
+
+## Short messages on a full uplink
+
+A file of 10 KB took 18.2 KB of a 2 Mbit/s uplink. The trace had 13.7 KB of payload: the fragment, 4 proposals of 518 bytes, 4 requests for receipts of 160, and the announcement. The rest was packets: each
+message had its own, a tail probe, and acknowledgements of its reply. At 0.5 Mbit/s, 21 heartbeats, lease rounds and comparisons a second cost a tenth of the link in that way.
+
+Short requests now take the site tunnel while they crowd a full uplink. That costs them one more hop.
+
+| `copies`, `time`; one run each | Before | After |
+| --- | --- | --- |
+| 300 files of 10 KB at 2 Mbit/s | 1.42, 1.91 | 1.31, 1.77 |
+| 8 files of 300 KB at 0.5 Mbit/s | 1.26, 1.38 | 1.24, 1.29 |

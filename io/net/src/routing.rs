@@ -135,7 +135,9 @@ impl<'a> RouteSearch<'a> {
         let Message { envelope, previous_hop, priority, ref payload, .. } = *self.message;
         let relay_limit = envelope.relay_limit.checked_sub(1).filter(|_| self.tried_links.is_empty())?;
         let local = topology.get_local_peer()?;
-        for candidates in topology.site_tunnels.list_waypoints(local, destination, priority, payload.get_length()) {
+        let is_crowded = || topology.is_local_server() && self.network.payload_io.uplink.record_short_request();
+        let length = payload.get_length();
+        for candidates in topology.site_tunnels.list_waypoints(local, destination, priority, length, is_crowded) {
             // The waypoint is behind the message if this peer or the previous hop is its best reachable candidate.
             let is_passed = |server| server == local.id || server == envelope.origin || Some(server) == previous_hop;
             for &server in candidates.iter().take_while(|&&server| !is_passed(server)) {

@@ -3,7 +3,8 @@
 //!
 //! Separate connections would each start at the link's whole bandwidth, overflow its queue, and share it equally
 //! whatever their priorities. On one connection a single congestion controller sees the link, and an urgent message
-//! overtakes bulk transfer with the next packet. Short messages take the direct route, which is one relay shorter.
+//! overtakes bulk transfer with the next packet. Short messages take the direct route, which is one relay shorter, unless
+//! their packets crowd a full uplink.
 
 use meshdrive_core::environment::Priority;
 use meshdrive_core::ids::{PeerId, SiteId};
@@ -36,19 +37,22 @@ impl SiteTunnels {
     }
 
     /// Returns the ends of site tunnels that a request from `local` to `destination` has yet to pass, in order. Each is
-    /// a list of candidates.
+    /// a list of candidates. `is_crowded` is asked about a short request that leaves a slow site.
     pub(crate) fn list_waypoints(
         &self,
         local: &Peer,
         destination: &Peer,
         priority: Priority,
         length: usize,
+        is_crowded: impl Fn() -> bool,
     ) -> Vec<&[PeerId]> {
-        let is_long = priority < Priority::Interactive || length > MAX_DIRECT_BYTES;
+        let is_long = priority < Priority::Interactive || (priority != Priority::Control && length > MAX_DIRECT_BYTES);
+        // A short request to the relay server makes no detour, and its reply may be long.
+        let is_read =
+            |site_tunnel: &SiteTunnel| priority != Priority::Control && site_tunnel.relay_servers[0] == destination.id;
         match [local, destination].map(|peer| self.0[usize::from(peer.site.0)].as_ref()) {
-            _ if priority == Priority::Control || local.site == destination.site => Vec::new(),
-            // A short request to the relay server makes no detour, and its reply may be long.
-            [Some(site_tunnel), _] if is_long || site_tunnel.relay_servers[0] == destination.id => {
+            _ if local.site == destination.site => Vec::new(),
+            [Some(site_tunnel), _] if is_long || is_read(site_tunnel) || is_crowded() => {
                 vec![&site_tunnel.site_ends, &site_tunnel.relay_servers]
             }
             // A laptop may be away from its site.

@@ -29,6 +29,11 @@ const MIN_EXCESS_SHARE: f64 = 0.04;
 const MIN_CLEAR_EXCESS_SHARE: f64 = 0.2;
 /// Pacing drains this site's own queue within this time. An older one is another program's, or is CPU time.
 const FOREIGN_QUEUE_AGE: Duration = Duration::from_secs(1);
+/// A queue that grows too slowly for those shares is drained once it has this age, while the measured rate is in full
+/// use. It would otherwise pass for another program's, beside which the estimate grows.
+const STANDING_QUEUE_AGE: Duration = Duration::from_millis(300);
+/// A queue that has outlasted a drain may be a longer route, so the next drain waits this long.
+const DRAIN_INTERVAL: Duration = Duration::from_millis(1500);
 /// A measurement is the median of this many samples, and at least the recent peak.
 const MEDIAN_SAMPLE_COUNT: usize = 5;
 /// The estimate is in full use while the uplink delivers this share of it. Only then does a missing queue say anything.
@@ -154,6 +159,8 @@ pub(crate) struct RateEstimator {
     probed_rate: f64,
     highest_rate: f64,
     last_empty_queue_time: Instant,
+    /// From then on, a queue counts as standing.
+    standing_queue_time: Instant,
 }
 
 impl RateEstimator {
@@ -169,6 +176,7 @@ impl RateEstimator {
             probed_rate: 0.0,
             highest_rate: 0.0,
             last_empty_queue_time: now,
+            standing_queue_time: now + STANDING_QUEUE_AGE,
         }
     }
 
@@ -218,6 +226,7 @@ impl RateEstimator {
         let is_current = self.sample.as_ref().is_none_or(|sample| ack.send_times.1 >= sample.first.send_times.1);
         if is_current && queue_delay <= noise + self.get_slice_time() {
             (self.sample, self.last_empty_queue_time) = (None, ack.time);
+            self.standing_queue_time = ack.time + STANDING_QUEUE_AGE;
             return None;
         }
         if !is_current || ack.bottleneck == Bottleneck::Remote {
@@ -236,6 +245,7 @@ impl RateEstimator {
         self.sample = Some(if is_finished { Sample::new(ack, sample.is_local_queue) } else { sample });
         let rate = rate?;
         self.record_sample_rate(rate, duration);
+        self.standing_queue_time = ack.time + DRAIN_INTERVAL;
         Some(queue_delay)
     }
 
@@ -271,10 +281,14 @@ impl RateEstimator {
             if is_plausible && !self.is_queue_foreign(ack) { MIN_EXCESS_SHARE } else { MIN_CLEAR_EXCESS_SHARE };
         // Otherwise each delay would make the pacing rate the next estimate, which lowers it step by step.
         let noise_share = noise.div_duration_f64(duration);
+        let has_excess = sample.compute_excess_share(ack.get_queue_delay()) >= min_excess_share.max(noise_share);
+        let is_standing = ack.time > self.standing_queue_time
+            && duration >= LONG_SAMPLE_TIME
+            && self.measured_rate.is_some_and(|measured_rate| rate >= FULL_USE_SHARE * measured_rate);
         let is_valid = sample.is_complete()
             && sample.is_local_queue
             && sample.longest_gap < duration / 3
-            && sample.compute_excess_share(ack.get_queue_delay()) >= min_excess_share.max(noise_share)
+            && (has_excess || is_standing)
             && (is_plausible || duration >= LONG_SAMPLE_TIME);
         is_valid.then_some(rate)
     }

@@ -58,6 +58,11 @@ const WRITE_OVERHEAD_BYTES: usize = 40;
 const MIN_NOMINAL_SHARE: f64 = 0.4;
 /// The uplink is busy while messages above bulk priority take more than this share of it.
 const BUSY_SHARE: f64 = 0.6;
+/// What a message on a connection of its own adds to the uplink: its packet, a tail probe, and the acknowledgements of
+/// its reply.
+const MESSAGE_OVERHEAD_BYTES: usize = 250;
+/// A full uplink is crowded if that takes more than this share of it.
+const CROWDED_SHARE: f64 = 0.02;
 /// For how long a gateway's report of a busy uplink holds.
 const BUSY_REPORT_LIFETIME: Duration = Duration::from_secs(1);
 /// Bounds the delay that one report of another server causes.
@@ -75,6 +80,8 @@ struct State {
     /// The WAN traffic above bulk priority of this peer, and of the site's other servers.
     own_load: Load,
     neighbor_load: Load,
+    /// The overhead that the short requests to other sites have on their direct routes.
+    overhead_load: Load,
     report: Report,
     /// The state in the last reply from a server on this peer's LAN, unless this peer has measured the uplink since.
     gateway_state: Option<(UplinkState, Instant)>,
@@ -105,6 +112,7 @@ impl Uplink {
             downlink: Downlink::new(Instant::now()),
             own_load: Load::default(),
             neighbor_load: Load::default(),
+            overhead_load: Load::default(),
             report: Report::default(),
             gateway_state: None,
             drain_end: Instant::now(),
@@ -165,6 +173,17 @@ impl Uplink {
         if priority != Priority::Bulk {
             self.state.lock().own_load.add_bytes(length, Instant::now());
         }
+    }
+
+    /// Counts a short request to another site. Returns whether the uplink is full, and such requests are so many that they
+    /// should share the packets of the site tunnel.
+    pub(crate) fn record_short_request(&self) -> bool {
+        let (mut state, now) = (self.state.lock(), Instant::now());
+        state.overhead_load.add_bytes(MESSAGE_OVERHEAD_BYTES, now);
+        self.get_measured_rate().is_some_and(|rate| {
+            state.contention.delivered.get_rate(now) > BUSY_SHARE * rate as f64
+                && state.overhead_load.get_rate(now) > CROWDED_SHARE * rate as f64
+        })
     }
 
     /// Returns the most bytes to acquire at once.

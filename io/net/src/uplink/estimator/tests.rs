@@ -99,6 +99,18 @@ fn saturated_link_has_a_short_queue() {
 }
 
 #[test]
+fn queue_that_grows_slowly_is_drained() {
+    let mut model = Model::new(0.6e6);
+    // The pacer then sends 1% more than the link carries.
+    model.estimator.record_probe(0.6e6 * 1.01 / PACING_GAIN, true);
+    for _ in 0..2000 {
+        let share = model.run_load(0.6e6 * 1.01, 10).unwrap();
+        let queue_delay = model.link_free_time - model.now;
+        assert!(share > 0.9 && queue_delay < Duration::from_millis(30), "{share}, {queue_delay:?}");
+    }
+}
+
+#[test]
 fn delays_that_are_not_caused_by_the_load_give_no_estimate() {
     let stall = |number| Duration::from_millis(if number % 300 == 0 { 120 } else { 10 });
     let foreign_queue = |number| Duration::from_millis(40 + number as u64 % 5000 / 100);
