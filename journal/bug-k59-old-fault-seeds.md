@@ -30,4 +30,18 @@ No run had a violation of any other rule, apart from the missing audits.
 
 On the same machine with little else running (load average about 25), seed 38 passed at the full rate on e47add5: 24 faults, among them a drain and a retirement, 25,294 versions and no violation. That was one run.
 
-**Open.** Seeds 34 and 56 have had no run at the full rate with enough CPU time.
+## Seed 34 on few cores
+
+`benchmarks/starved-faults.sh` leaves out the `throttle` fault, which was added since, so a seed has the schedule of the runs above. Seed 34 begins by restarting all peers.
+A debug build that got about 4 of its 6 shared cores failed there: 1,076 of 6,758 writes succeeded, and a geostationary server was not ready after 120 s. The drive recovered when the load ended.
+
+**Wrong guess:** that repair and collection take the processor from saves. A trace by method, on 12 shared cores, had no method of repair among the busiest 14 of any 10 s but the confirmations of trees. It was the
+reverse. In the 20 s in which the shards waited for their new epoch, the acceptors refused about 132,000 reads of logs and 8,500 Prepares, beside 4,000 requests of the recovery. Each waiting call
+asked 5 acceptors for each directory of its path, every second.
+
+| Option | Verdict |
+| --- | --- |
+| The acceptor holds a request until it is ready | Not built. Held requests would fill the connection's budget, which the recovery's own requests need. |
+| One request a second for each peer and shard | Not built. The calls were spread over so many shards that it would save little. |
+| 4 requests a second to each acceptor, for all shards that it has refused | Chosen. The first answer for one of them unblocks all. |
+

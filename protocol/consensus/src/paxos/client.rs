@@ -1,17 +1,19 @@
 //! Sends requests to the acceptors of a shard.
 
 pub(crate) mod batcher;
+mod catch_ups;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use meshdrive_core::environment::Environment;
+use meshdrive_core::environment::{Environment, Method, Request};
 use meshdrive_core::ids::{Generation, PeerId, ShardId};
 use meshdrive_core::record::LogId;
 use meshdrive_core::roster::{FAST_QUORUM_SIZE, Roster};
 use meshdrive_roster::RosterStore;
 
 use self::batcher::RequestBatcher;
+use self::catch_ups::CatchUps;
 use crate::paxos::ballots::BallotClock;
 use crate::paxos::messages::{AcceptorRequest, Envelope, Outcome, Rejection, Response};
 use crate::paxos::queueing::QueueingDelay;
@@ -28,12 +30,19 @@ pub struct AcceptorClient {
     roster: Arc<RosterStore>,
     pub ballot_clock: BallotClock,
     pub queueing_delay: QueueingDelay,
+    catch_ups: CatchUps,
 }
 
 impl AcceptorClient {
     pub fn new(environment: Environment, roster: Arc<RosterStore>) -> Self {
         let ballot_clock = BallotClock::new(environment.clone());
-        Self { environment, roster, ballot_clock, queueing_delay: QueueingDelay::default() }
+        Self {
+            environment,
+            roster,
+            ballot_clock,
+            queueing_delay: QueueingDelay::default(),
+            catch_ups: CatchUps::default(),
+        }
     }
 
     pub fn estimate_round_trip(&self, peer: PeerId) -> Duration {
@@ -82,8 +91,20 @@ impl AcceptorClient {
         acceptor: PeerId,
         body: R,
     ) -> Result<Answer<R::Value>, Rejection> {
+        // Clients' calls begin with one of these requests. The recovery itself needs the roster log.
+        let is_limited = [Method::READ_LOG, Method::PREPARE].contains(&<Envelope<R> as Request>::METHOD)
+            && group.shard != ShardId::ROSTER;
+        let shard = (group.shard, group.generation);
+        if is_limited {
+            self.catch_ups.admit_request(acceptor, shard, self.environment.get_time())?;
+        }
         let response = self.environment.call(acceptor, &self.build_envelope(group, body), MAX_ROUND_DURATION);
-        self.open_response(group, acceptor, response.await.map_err(Rejection::from_transient)?).await
+        let response = response.await.map_err(Rejection::from_transient)?;
+        if is_limited {
+            let is_catching_up = matches!(response.result, Err(Rejection::CatchingUp));
+            self.catch_ups.record_answer(acceptor, shard, is_catching_up, self.environment.get_time());
+        }
+        self.open_response(group, acceptor, response).await
     }
 
     /// Like [`Self::call_acceptor`], but in one message with the other shards' requests to `acceptor`.
