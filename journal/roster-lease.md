@@ -27,6 +27,12 @@ had. Until both were solved, no commit was fast. docs/fast-commits.md has the ru
 - The simulated suspend stopped the monotonic clock, which the product's does not. It now stops only timers. The old behaviour is the
   `Freeze` fault, a paused virtual machine, and it is what the wall-clock check is for.
 
+## The saves just after a removal
+
+A lease covered only its own key version. So after a rotation every commit was classic until the servers had confirmed the new key and told the laptops. In the simulator, with a save every half round trip,
+7 saves took more than one round trip. But the lease says that no rotation away from its key was decided when its round began. Every later rotation is decided later still, and returns 9 s after that,
+so the lease covers all later keys. Now 2 saves are slower: one by half a round trip, and the one whose proposal had the old key. That takes 4, because it closes its slot, waits for the cutover and is encrypted again.
+
 ## Cost
 
 A call that rotates the key takes 9 s, where the cutover alone took under 1 s. A restart every 20 s, 30 times, adds 11 generations to each shard.

@@ -99,9 +99,10 @@ impl RosterLease {
         (!self.get_remaining_time(&grant).is_zero()).then_some(grant.key_version)
     }
 
-    /// Returns whether the lease is for `key_version`, and has not expired.
+    /// Returns whether the lease is for `key_version` or an earlier one, and has not expired. The rotation away from a
+    /// later version is decided after that from the leased one, so it cannot return before the lease ends either.
     pub fn covers_key(&self, key_version: KeyVersion) -> bool {
-        self.get_key_version() == Some(key_version)
+        self.get_key_version().is_some_and(|leased_version| leased_version <= key_version)
     }
 
     /// Completes when [`Self::get_key_version`] changes, except by an expiry.

@@ -171,10 +171,14 @@ fn restarted_acceptors_cast_no_fast_votes() {
 #[test]
 fn fast_proposal_under_a_superseded_key_is_stored_by_no_fenced_acceptor() {
     let cluster = launch_fast_cluster(5, 2);
+    let writer = cluster.laptops[0];
+    // A writer that has the rotation would propose under the new key.
+    cluster.filter_messages(Verdict::Drop, move |message| message.destination == writer);
     cluster.remove_member(cluster.laptops[1]);
     cluster.wait_for_cutover();
-    let committed = cluster.run_append(cluster.laptops[0], create_request(1)).unwrap();
-    assert_eq!(committed.record.key_version, 2);
+    cluster.clear_message_filter();
+    let committed = cluster.run_append(writer, create_request(1)).unwrap();
+    assert_eq!((committed.record.key_version, cluster.get_peer(writer).reader.metrics.fast_proposals.get()), (2, 1));
     assert!(cluster.servers.iter().all(|&server| cluster.get_peer(server).reader.metrics.fast_votes.get() == 0));
 }
 
