@@ -46,3 +46,25 @@ disabled either for appends and patches or for moves and restores.
 The first version fetched the whole file before it encrypted a byte, whatever the cache quota. It now fetches windows of 16 chunks, one ahead of the
 encoder. For a file of 100 MB in chunks of 16 KiB and a quota of 0.5 MB, the writer's packs peaked at 3.8 MB. The streamed read's windows could not be
 reused: they follow offsets of one stored tree, while this reads the edited tree, whose other objects belong to the upload.
+
+## By a server
+
+The cost above falls on the worst link of the drive, each week in which somebody leaves: 24 s at 10 Mbit/s for 100 bytes that are appended to 30 MB. A server can do the work, but the
+version carries the writer's signature, so a modified server must not choose its content.
+
+| Option | Verdict |
+| --- | --- |
+| The server returns the new tree | Not built. It could substitute any content. |
+| The server gives each stored object a new key, and the writer computes the new IDs from the old objects | Not built. It needs no compression, but keeps the overwritten bytes inside trimmed and patched chunks, and needs a second way to build trees. |
+| **Both encode the plaintext with keys that derive from the writer's secret** | Chosen. It is the mechanism of a resumed upload, whose first attempt ran on the server. Another zstd version, a failure and a lie all end alike: the holders lack an ID, and the writer sends it. |
+
+Ranges are cut at the edits. With fixed cuts the writer would send a whole chunk for each edit. Changed bytes get random keys: with derived ones, a member who is removed during the save could test guesses of a short change.
+
+In the simulator, a laptop sent these bytes for a file of 18 MB, of which it had sent all before: 26,837 for a rename, 15,756 for an append of 100 bytes, and 29,978 for a patch.
+
+**Costs.** The writer still reads the whole old version, and downloads it if it is not cached. The server chooses the holders, so a slow site gets no replica of the new version. The first 16 MiB are encoded twice in turn, and the rest in parallel.
+
+## Small files
+
+The first append to a short file after a removal took a Prepare, a round trip for the receipts and an Accept. Its new tree now goes to the voters, so it is a fast commit.
+**Wrong guess:** that it also had to be encrypted before the commit began. Then 4 concurrent appends sent 4 trees, and a fast attempt has no round trip to overlap.

@@ -126,3 +126,11 @@ Each build alternated three times with 5faf64b, on 42 peers. A cell has the medi
 | 64 KiB | 75 / 83, 81, 80 | 135 / 139, 139, 139 | 76 / 82, 81, 81 | 135 / 137, 139, 139 |
 | Office, up to 64 KiB | 74 / 129, 127, 135 | 133 / 263, 262, 263 | 74 / 114, 161, 138 | p99 260 to 262 |
 | Office, up to 1 MiB | 75 / 144, 147, 171 | 134 / 268, 265, 269 | 76 / 144, 200, 145 | 134 / 267, 267, 268 |
+
+## A file's first append
+
+A prototype's slowest 1% had small appends at about 135 ms. **Wrong guess:** that the writer fetches the base. An append to a single chunk reads nothing. The reader does: an import is not pushed, so a site without
+an acceptor got the new chunk after one round trip, and then fetched the base. A holder now adds up to 64 KiB of the base to a push, unless it has pushed that before.
+In the simulator, all sites then read such an append after one round trip.
+
+Appending without the index page was not built. It needs a root above the old root, so the height would grow with each such append. A page is pushed with its save, and the reader of a file whose page is missing lacks its chunks too.

@@ -90,7 +90,7 @@ impl Services {
         );
         let membership =
             Membership::start(environment.clone(), roster.clone(), consensus.clone(), liveness.clone(), repair.clone());
-        let uploader = Arc::new(Uploader::new(block_service.clone(), store.clone(), roster.get_roster().chunk_size));
+        let uploader = Uploader::start(block_service.clone(), store.clone(), roster.clone(), liveness.clone());
         let namespace = Namespace::start(
             environment.clone(),
             roster.clone(),

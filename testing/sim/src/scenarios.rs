@@ -20,6 +20,7 @@ mod partial_moves;
 mod pins;
 mod roster_lease;
 mod round_trips;
+mod save_to_read;
 mod shapefiles;
 mod slow_uplinks;
 

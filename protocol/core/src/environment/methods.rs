@@ -159,6 +159,7 @@ declare_methods! {
 
     // drive and node
     1000 FORWARD_APPEND: Writers,
+    1001 ENCRYPT_SEGMENT: Writers,
     1010 REPORT_USAGE: Members,
     1011 GET_USAGE_TOTALS: Members,
     1012 LIST_USAGE_REPORTS: Members,

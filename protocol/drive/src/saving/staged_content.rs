@@ -25,10 +25,17 @@ use crate::task::Task;
 
 /// A shorter upload runs beside the Prepare.
 const MAX_UPLOAD_TIME_IN_EXCLUSIVE_PERIOD: Duration = Duration::from_millis(30);
+/// A base of up to this length goes to the voters of a fast commit when it is encrypted again.
+const MAX_SHORT_ENCRYPTION_BYTES: u64 = 1 << 20;
 
 /// Returns whether a write in `mode` keeps bytes of its base version.
 pub(crate) fn reuses_base(mode: &WriteMode) -> bool {
     !matches!(mode, WriteMode::Replace | WriteMode::Restore { .. })
+}
+
+/// Returns whether content on `base` needs no long encryption of `base` for `key_version`.
+fn is_quick_to_build(base: &FileVersion, key_version: KeyVersion) -> bool {
+    base.entry.manifest.key_version >= key_version || base.manifest.size <= MAX_SHORT_ENCRYPTION_BYTES
 }
 
 /// The content of one write. It is built for the predicted base at once, and again only if the commit finds another
@@ -94,8 +101,9 @@ impl StagedContent {
         let size =
             base.map_or(0, |base| base.manifest.size).max(state.body.chunks.iter().map(|chunk| chunk.size).sum());
         let upload = &state.body.upload;
-        self.has_voters =
-            is_key_current && (upload.get_voters(size).is_some() || base.is_some() && upload.may_send_delta());
+        self.has_voters = base.is_none_or(|base| is_quick_to_build(base, key_version))
+            && upload.get_voters(size).is_some()
+            || is_key_current && base.is_some() && upload.may_send_delta();
     }
 
     /// Builds on each record that other writers propose after `head_slot`, until the commit has its exclusive period.
@@ -235,14 +243,25 @@ impl BuildState {
             let needs_new_keys = earlier_versions.any(|earlier_version| earlier_version < key_version);
             let (sender, voter_content) = oneshot::channel();
             // The new build then finds the objects at the holders, and does not send them again.
-            let running_build =
-                previous_build.as_ref().filter(|_| !needs_new_keys && self.body.upload.is_costly_to_repeat());
+            let has_same_tree = |build: &&Build| (build.inputs.0, build.inputs.1) == (inputs.0, key_version);
+            let running_build = previous_build.as_ref().filter(|build| match needs_new_keys {
+                true => has_same_tree(build),
+                false => self.body.upload.is_costly_to_repeat(),
+            });
             let previous_result = OptionFuture::from(running_build.map(|build| build.result.clone()));
             let reencrypted_tree = previous_build
-                .filter(|build| (build.inputs.0, build.inputs.1) == (inputs.0, key_version))
-                .map_or_else(Arc::default, |build| build.reencrypted_tree);
+                .as_ref()
+                .filter(has_same_tree)
+                .map_or_else(Arc::default, |build| build.reencrypted_tree.clone());
             let (body, mode) = (self.body.clone(), self.mode.clone());
-            let build = build_content(body, mode, base.cloned(), needs_new_keys, reencrypted_tree.clone(), sender);
+            let build = build_content(
+                body,
+                mode,
+                base.cloned(),
+                needs_new_keys.then_some(key_version),
+                reencrypted_tree.clone(),
+                sender,
+            );
             let (build, clock) = (previous_result.then(|_| build), environment.clone());
             let task = Task::spawn(environment, build.map(move |result| (result, clock.get_time())));
             let stop_error = (Err(DriveError::Unavailable("this peer is stopping".to_owned())), MonotonicTime::MAX);
@@ -297,13 +316,13 @@ impl ContentBuilder for StagedContent {
     }
 }
 
-/// With `needs_new_keys`, a removed member may know keys of `base` or of `body`, so the result shares no object with them.
+/// With `new_key_version`, a removed member may know keys of `base` or of `body`, so the result shares no object with them.
 /// Such a result is stored in `reencrypted_tree`. If that is set already, only its receipts are collected again.
 async fn build_content(
     body: Arc<UploadedBody>,
     mode: WriteMode,
     base: Option<FileVersion>,
-    needs_new_keys: bool,
+    new_key_version: Option<KeyVersion>,
     reencrypted_tree: Arc<OnceLock<ReencryptedTree>>,
     voter_content: oneshot::Sender<PreparedContent>,
 ) -> DriveResult<PreparedContent> {
@@ -321,14 +340,23 @@ async fn build_content(
         None => apply_edits(base_tree, &edits, size, &*source, upload).await,
     };
     let tree = tree.map_err(convert_content_error)?;
-    if let Some(tree) = tree.clone().filter(|_| needs_new_keys) {
+    if let Some((tree, key_version)) = tree.clone().zip(new_key_version) {
         let other_objects = match &base_content {
             Some(content) => uploader.open_sequential_source(content, size).await?,
             None => source.other_objects.clone(),
         };
         let source = Arc::new(BodyObjects { body: body.clone(), other_objects });
-        let tree = uploader.encrypt_again(tree, source, options.clone()).await?;
+        let get_range =
+            |edit: &Edit| edit.offset..edit.offset + edit.chunks.iter().map(|chunk| chunk.size).sum::<u64>();
+        let changed_ranges = Vec::from_iter(edits.iter().map(get_range));
+        let original = base.as_ref().filter(|_| base_content.is_some()).map(|base| (base, &changed_ranges[..]));
+        let tree = uploader.encrypt_again(tree, source, original, key_version, options.clone()).await?;
         upload.release_memory();
+        if base.as_ref().is_none_or(|base| is_quick_to_build(base, key_version))
+            && let Some(content) = tree.name_voters().await
+        {
+            _ = voter_content.send(content);
+        }
         return tree.collect_receipts().await.inspect(|_| _ = reencrypted_tree.set(tree));
     }
     let reused_content = base.as_ref().and_then(|base| base.entry.content.as_ref());

@@ -1,6 +1,8 @@
 //! Encrypts bodies, hands their objects to the block service and collects the receipts.
 
+mod delegation;
 mod recent_copies;
+mod reencryption;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,17 +12,20 @@ use bytes::Bytes;
 use futures::future::OptionFuture;
 use meshdrive_blocks::transfer::{BlockService, Upload, UploadOptions};
 use meshdrive_core::content::{Content, TreeRoot};
-use meshdrive_core::content_tree::{ContentError, Edit, ObjectSource, Tree, apply_edits};
+use meshdrive_core::content_tree::{ContentError, ObjectSource, Tree};
 use meshdrive_core::entry::Entry;
 use meshdrive_core::environment::Priority;
 use meshdrive_core::ids::{FileKey, KeyVersion, PeerId};
 use meshdrive_core::interface::{Body, DriveError, DriveResult, WriteMode};
+use meshdrive_core::liveness::Liveness;
 use meshdrive_metadata::namespace::{ContentCopier, FileVersion, PreparedContent};
+use meshdrive_roster::RosterStore;
 use meshdrive_store::ChunkStore;
 use tokio::sync::Semaphore;
 
 use self::recent_copies::RecentCopies;
-use crate::reading::{OpenContent, SequentialSource, convert_content_error, stream_plaintext};
+pub(crate) use self::reencryption::ReencryptedTree;
+use crate::reading::{OpenContent, SequentialSource, convert_content_error};
 use crate::saving::chunker::Chunker;
 use crate::saving::encoder::Encoder;
 use crate::saving::references::{DeltaReference, LocalObjects, OpenReference};
@@ -37,9 +42,13 @@ const MAX_LONG_ENCRYPTIONS: usize = 4;
 pub(crate) struct Uploader {
     pub block_service: Arc<BlockService>,
     pub store: Arc<ChunkStore>,
+    roster: Arc<RosterStore>,
+    liveness: Arc<dyn Liveness>,
     encoder: Arc<Encoder>,
     recent_copies: Arc<RecentCopies>,
     encryption_permits: Arc<Semaphore>,
+    /// The same limit for the segments that this server encrypts for other peers.
+    segment_permits: Arc<Semaphore>,
     chunk_size: usize,
 }
 
@@ -52,19 +61,6 @@ pub(crate) struct UploadedBody {
     /// The version of which `chunks` name objects, and the guard that keeps those on this peer.
     pub(super) reference: Option<(DeltaReference, Arc<LocalObjects>)>,
     pub(super) resumption: Option<Resumption>,
-}
-
-/// The result of [`Uploader::encrypt_again`].
-pub(crate) struct ReencryptedTree {
-    upload: Upload,
-    tree: Option<Tree>,
-}
-
-impl ReencryptedTree {
-    /// Requests new receipts on each call, and waits for them.
-    pub async fn collect_receipts(&self) -> DriveResult<PreparedContent> {
-        collect_receipts(&self.upload, self.tree.clone(), None).await
-    }
 }
 
 /// Reads the objects of `body`, which this peer may have evicted, and takes all others from `other_objects`.
@@ -84,10 +80,28 @@ impl ObjectSource for BodyObjects {
 }
 
 impl Uploader {
-    pub fn new(block_service: Arc<BlockService>, store: Arc<ChunkStore>, chunk_size: u32) -> Self {
-        let encoder = Arc::new(Encoder::new(block_service.get_environment().runtime.clone()));
-        let (recent_copies, encryption_permits) = (Arc::default(), Arc::new(Semaphore::new(MAX_LONG_ENCRYPTIONS)));
-        Self { block_service, store, encoder, recent_copies, encryption_permits, chunk_size: chunk_size as usize }
+    pub fn start(
+        block_service: Arc<BlockService>,
+        store: Arc<ChunkStore>,
+        roster: Arc<RosterStore>,
+        liveness: Arc<dyn Liveness>,
+    ) -> Arc<Self> {
+        let environment = block_service.get_environment().clone();
+        let uploader = Arc::new(Self {
+            encoder: Arc::new(Encoder::new(environment.runtime.clone())),
+            recent_copies: Arc::default(),
+            encryption_permits: Arc::new(Semaphore::new(MAX_LONG_ENCRYPTIONS)),
+            segment_permits: Arc::new(Semaphore::new(MAX_LONG_ENCRYPTIONS)),
+            chunk_size: roster.get_roster().chunk_size as usize,
+            block_service,
+            store,
+            roster,
+            liveness,
+        });
+        if uploader.roster.get_topology().is_server(environment.peer_id) {
+            environment.serve(&uploader, Self::handle_segment);
+        }
+        uploader
     }
 
     pub async fn open_body(&self, body: Body, mode: &WriteMode, timeout: Duration) -> DriveResult<Chunker> {
@@ -140,23 +154,6 @@ impl Uploader {
         length: u64,
     ) -> DriveResult<Arc<dyn ObjectSource>> {
         SequentialSource::open(self.block_service.get_environment(), content, length, self.chunk_size as u64).await
-    }
-
-    /// Encrypts all of `tree` under new keys, and uploads the result.
-    pub async fn encrypt_again(
-        &self,
-        tree: Tree,
-        source: Arc<dyn ObjectSource>,
-        options: UploadOptions,
-    ) -> DriveResult<ReencryptedTree> {
-        let size = tree.size;
-        let body = Body { stream: stream_plaintext(tree, 0..size, source), length: Some(size) };
-        // `source` has its own timeout, and delivers a whole window at a time.
-        let mut chunker = self.open_body(body, &WriteMode::Replace, Duration::MAX).await?;
-        let options = UploadOptions { base: None, voters: Vec::new(), length: Some(size), ..options };
-        let UploadedBody { upload, chunks, .. } = self.upload_body(options, &mut chunker, None, None).await?;
-        let tree = apply_edits(None, &[Edit { offset: 0, chunks }], size, self, &upload).await;
-        Ok(ReencryptedTree { upload, tree: tree.map_err(convert_content_error)? })
     }
 }
 
@@ -258,8 +255,8 @@ impl Uploader {
             let tree = match recent_tree {
                 Some(tree) => tree,
                 None => {
-                    let source = self.open_sequential_source(&content, content.tree.size).await?;
-                    self.encrypt_again(content.tree, source, options).await?
+                    let objects = self.open_sequential_source(&content, content.tree.size).await?;
+                    self.encrypt_again(content.tree, objects, Some((source, &[])), key_version, options).await?
                 }
             };
             let prepared = tree.collect_receipts().await?;

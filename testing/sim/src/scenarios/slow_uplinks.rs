@@ -82,7 +82,7 @@ impl SlowSite {
 }
 
 /// Returns incompressible bytes, from a xorshift generator.
-fn generate_body(seed: u64, length: usize) -> Bytes {
+pub(super) fn generate_body(seed: u64, length: usize) -> Bytes {
     let advance = |&(mut state): &u64| {
         state ^= state << 13;
         state ^= state >> 7;

@@ -33,23 +33,24 @@ impl BlockService {
         if !self.get_topology().is_server(self.environment.peer_id) {
             return ReceiptReply::Unavailable("this peer is not a server".into());
         }
-        if let Some(plan) = push.take_if(|_| awaited.is_none()) {
+        if let Some(plan) = push.take_if(|plan| awaited.is_none() && !plan.completes_tree) {
             self.start_push(plan, &objects);
         }
         let protection = self.store.protect([]);
-        if let Err(error) = self.receive_objects(writer, objects, Some(&protection)).await {
-            return ReceiptReply::StorageFailed(error);
-        }
+        let mut ids = match self.receive_objects(writer, objects, Some(&protection)).await {
+            Ok(ids) => ids,
+            Err(error) => return ReceiptReply::StorageFailed(error),
+        };
         let reply = async {
             if let Some(export) = awaited {
-                let ids = match self.wait_for_import(&export).await {
+                ids = match self.wait_for_import(&export).await {
                     Ok(ids) => ids,
                     Err(relay) => return ReceiptReply::RelayUnresponsive(relay),
                 };
                 ids.iter().for_each(|&id| protection.add(id));
-                if let Some(plan) = push {
-                    self.start_stored_push(plan, ids);
-                }
+            }
+            if let Some(plan) = push {
+                self.start_stored_push(plan, ids);
             }
             let origin = Origin { file_key, root: Some(root), placement: sources, writer: Some(writer) };
             let reply = self.start_receipt(origin, root, stripes, protection);

@@ -31,6 +31,8 @@ use crate::transfer::tree_walk::TreeWalk;
 
 /// The longest wait without progress for the older objects of a pushed tree.
 const COMPLETION_TIMEOUT: Duration = Duration::from_secs(2);
+/// The push of a change takes up to this many bytes of its base along, unless they were pushed before.
+const MAX_UNPUSHED_BYTES: usize = 65 << 10;
 /// A link takes part in a push only if it carries the objects, or [`MAX_MESSAGE_BYTES`] of them, in this time.
 const MAX_PUSH_COPY_TIME: Duration = Duration::from_millis(25);
 
@@ -66,16 +68,36 @@ impl BlockService {
             plan.edges.clear();
         } else {
             self.charge_push_budget(sum_lengths(objects), 1.0);
+            if let Some(root) = plan.origin.root {
+                self.recent_trees.pushed_roots.lock().insert(plan.origin.file_key, root);
+            }
         }
         self.forward_push(&plan, objects);
     }
 
     /// Like [`Self::start_push`], for objects that this holder has stored.
-    pub(crate) fn start_stored_push(self: &Arc<Self>, plan: PushPlan, ids: Vec<ObjectId>) {
+    pub(crate) fn start_stored_push(self: &Arc<Self>, plan: PushPlan, mut ids: Vec<ObjectId>) {
         let block_service = self.clone();
         self.environment.spawn(async move {
-            block_service.start_push(plan, &block_service.read_objects(&ids, MAX_INLINE_BYTES).await)
+            let mut objects = block_service.read_objects(&ids, MAX_INLINE_BYTES).await;
+            if plan.completes_tree && !plan.edges.is_empty() {
+                ids = block_service.list_unpushed_objects(&plan.origin, &ids).await;
+                let older_objects = block_service.read_objects(&ids, MAX_UNPUSHED_BYTES).await;
+                if older_objects.len() == ids.len() && sum_lengths(&older_objects) <= MAX_UNPUSHED_BYTES {
+                    objects.splice(..0, older_objects);
+                }
+            }
+            block_service.start_push(plan, &objects);
         });
+    }
+
+    /// Returns the objects of the tree of `origin`, other than `new_ids`, that its file's last push did not have. Each
+    /// receiver would otherwise fetch them, which takes a round trip.
+    async fn list_unpushed_objects(&self, origin: &Origin, new_ids: &[ObjectId]) -> Vec<ObjectId> {
+        let Some(root) = origin.root else { return Vec::new() };
+        let pushed_root = self.recent_trees.pushed_roots.lock().peek(&origin.file_key).copied();
+        let objects = TreeWalk::new(root, pushed_root).list_objects(&self.store).await.unwrap_or_default();
+        objects.into_iter().map(|object| object.id).filter(|id| !new_ids.contains(id)).collect()
     }
 
     /// Returns whether the site of `server` has measured a link that is too slow to receive and push `length` bytes.

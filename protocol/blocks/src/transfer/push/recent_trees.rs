@@ -49,13 +49,19 @@ impl Request for RecentTreeRequest {
 pub struct RecentTrees {
     /// On a server, the last short tree of each file for which it has signed a receipt, and when.
     saves: Mutex<LruCache<FileKey, (TreeRoot, MonotonicTime)>>,
+    /// On a server, the last tree of each file whose push it has started.
+    pub(super) pushed_roots: Mutex<LruCache<FileKey, TreeRoot>>,
     /// On a laptop, each future completes when its prefetch has ended or is late.
     prefetches: Mutex<LruCache<FileKey, Shared<BoxFuture<'static, ()>>>>,
 }
 
 impl Default for RecentTrees {
     fn default() -> Self {
-        Self { saves: LruCache::new(MAX_SAVE_COUNT).into(), prefetches: LruCache::new(MAX_PREFETCH_COUNT).into() }
+        Self {
+            saves: LruCache::new(MAX_SAVE_COUNT).into(),
+            pushed_roots: LruCache::new(MAX_SAVE_COUNT).into(),
+            prefetches: LruCache::new(MAX_PREFETCH_COUNT).into(),
+        }
     }
 }
 
