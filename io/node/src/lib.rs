@@ -123,6 +123,7 @@ impl Node {
     pub async fn stop(&self) {
         self.usage.store_traffic();
         self.network.close().await;
+        self.services.repair.stop();
         // Everything confirmed is durable already. This keeps the cached metadata for offline reads too.
         if let Err(error) = self.database.sync().await {
             tracing::warn!(%error, "cannot store the cached metadata");

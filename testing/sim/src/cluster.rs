@@ -229,6 +229,12 @@ impl Cluster {
         }
     }
 
+    /// Stops `peer` cleanly, as a signal does.
+    pub fn shut_down_peer(&self, peer: PeerId) {
+        self.get_services(peer).inspect(|services| services.repair.stop());
+        self.stop_peer(peer, World::stop_peer);
+    }
+
     /// Ends the process of `peer` with `end_process`, which decides what its database keeps.
     pub fn stop_peer(&self, peer: PeerId, end_process: impl FnOnce(&World, PeerId)) {
         self.find_newest_roster();

@@ -6,9 +6,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use meshdrive_core::content::Holder;
 use meshdrive_core::ids::{BootId, FileKey, PeerId};
+use serde::{Deserialize, Serialize};
 
 use crate::repair::Repair;
 use crate::repair::server_view::{Presence, ServerView};
@@ -17,7 +19,7 @@ use crate::repair::server_view::{Presence, ServerView};
 const MAX_CHANGED_FILES: usize = 65_536;
 
 /// A set of files that only remembers its overflow beyond [`MAX_CHANGED_FILES`].
-#[derive(Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct FileSet {
     file_keys: BTreeSet<FileKey>,
     has_overflowed: bool,
@@ -34,7 +36,7 @@ impl FileSet {
 }
 
 /// A server whose statements the settled holds rest on.
-#[derive(Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 struct CountedServer {
     /// The settled holds that have too few replicas without it.
     dependent_count: u64,
@@ -45,8 +47,12 @@ struct CountedServer {
 }
 
 /// What a full pass has found.
-#[derive(Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Baseline {
+    /// This server's uptime at its end.
+    pub end_uptime: Duration,
+    /// The pages of replica references that it has read.
+    pub page_count: u64,
     /// The view under which it judged every replica reference.
     view: Arc<ServerView>,
     servers: BTreeMap<PeerId, CountedServer>,
@@ -82,8 +88,7 @@ impl Baseline {
         let is_comparable = !self.changed_files.has_overflowed
             && (view.draining.is_empty() && self.view.draining.is_empty() && !view.is_retired())
             && (self.view.has_several_sites || !view.has_several_sites)
-            && (view.target_replica_count, view.corrupt_count)
-                == (self.view.target_replica_count, self.view.corrupt_count);
+            && view.target_replica_count == self.view.target_replica_count;
         let (mut absent_count, mut deficit_count) = (0, 0);
         for (server, counted) in &self.servers {
             match *view.servers.get(server).filter(|_| view.host_ids[server] == self.view.host_ids[server])? {
@@ -98,16 +103,27 @@ impl Baseline {
         (is_comparable && (absent_count <= 1 || deficit_count > 0)).then_some(deficit_count)
     }
 
+    /// Returns the counted servers that have a new boot in `view`, each with the boot of its checkpoint.
+    fn list_restarted_servers(&self, view: &ServerView) -> BTreeMap<PeerId, BTreeSet<BootId>> {
+        let build_request = |(&server, counted): (&PeerId, &CountedServer)| {
+            let has_restarted = !self.has_valid_statements(server, view.get_boot_id(server)?);
+            (has_restarted && counted.checkpoint.is_some())
+                .then_some((server, BTreeSet::from([self.view.get_boot_id(server)?])))
+        };
+        self.servers.iter().filter_map(build_request).collect()
+    }
+
     fn has_valid_statements(&self, server: PeerId, boot_id: BootId) -> bool {
         [self.view.get_boot_id(server), self.servers[&server].verified_boot_id].contains(&Some(boot_id))
     }
 }
 
 impl Repair {
-    /// Moves the files that were reported since the last call to `baseline`, if this server has holds of them.
-    pub(crate) fn collect_changed_files(&self, baseline: Option<&mut Baseline>) {
+    /// Moves the files that were reported since the last call to the baseline, if this server has holds of them.
+    pub(crate) fn collect_changed_files(&self) {
+        let mut baseline = self.baseline.lock();
         let reported = std::mem::take(&mut *self.reported_files.lock());
-        let Some(Baseline { changed_files, .. }) = baseline else { return };
+        let Some(Baseline { changed_files, .. }) = &mut *baseline else { return };
         changed_files.has_overflowed |= reported.has_overflowed;
         for file_key in reported.file_keys {
             if !changed_files.file_keys.contains(&file_key)
@@ -129,14 +145,12 @@ impl Repair {
     }
 
     /// Asks the restarted servers for their checkpoints, and then returns [`Baseline::count_deficits`].
-    pub(crate) async fn verify_baseline(&self, baseline: &mut Baseline, view: &ServerView) -> Option<u64> {
-        let build_request = |(&server, counted): (&PeerId, &CountedServer)| {
-            let has_restarted = !baseline.has_valid_statements(server, view.get_boot_id(server)?);
-            (has_restarted && counted.checkpoint.is_some())
-                .then_some((server, BTreeSet::from([baseline.view.get_boot_id(server)?])))
-        };
-        let requests = baseline.servers.iter().filter_map(build_request).collect();
-        for (server, reply) in self.fetch_checkpoints(requests).await {
+    pub(crate) async fn verify_baseline(&self, view: &ServerView) -> Option<u64> {
+        let requests = self.baseline.lock().as_ref()?.list_restarted_servers(view);
+        let replies = self.fetch_checkpoints(requests).await;
+        let mut baseline = self.baseline.lock();
+        let baseline = baseline.as_mut()?;
+        for (server, reply) in replies {
             let counted = baseline.servers.get_mut(&server)?;
             if reply.get_number(baseline.view.get_boot_id(server)?) >= counted.checkpoint {
                 counted.verified_boot_id = Some(reply.boot_id);

@@ -1,6 +1,6 @@
 //! Asks holders what they retain. Only a holder's own receipt or answer makes its copy count.
 //!
-//! Either stays valid while the holder runs under the same boot ID, and only for the versions that it covers. A holder
+//! Either stays valid until the holder crashes or changes its disk, and only for the versions that it covers. A holder
 //! that loses an object in that time asks all others again, restores the count, and reports the deficit until then.
 
 use std::collections::BTreeMap;
@@ -91,6 +91,9 @@ impl Repair {
         let mut indexes_by_server = BTreeMap::<PeerId, Vec<usize>>::new();
         for (index, evaluated) in references.iter_mut().enumerate() {
             let is_audited = is_audited(evaluated);
+            // The stored state implies the result, so it needs no write.
+            self.continue_statements(&mut evaluated.state.holders, view);
+            self.continue_statements(&mut evaluated.unchanged_state.holders, view);
             // A record may name this server for stripes although its replica reference covers only a delta.
             let is_confirmed = evaluated.state.holders.contains(&self.build_own_holder(evaluated.reference.stripes));
             if is_audited || checks_local_copies || !is_confirmed {

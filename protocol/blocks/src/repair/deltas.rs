@@ -82,8 +82,7 @@ impl Repair {
         if is_replicated && reference.stripes.0 == 0 {
             return self.release_reference(reference).await;
         }
-        if is_replicated && self.block_service.get_delta(reference.file_key, reference.root).is_some() {
-            self.request_sweep();
+        if is_replicated {
             self.block_service.release_delta(reference);
         }
         false

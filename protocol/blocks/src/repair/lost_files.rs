@@ -1,13 +1,13 @@
 //! Finds the files whose holders have all failed. No pass counts those, because each server visits only what it holds.
 //!
-//! That takes at least 3 failed disks, and any restart may be one from a snapshot. So each server remembers the boot of
-//! every server, and when 3 of those have ended, it looks for the content of the newest version of each file in its shards.
+//! That takes at least 3 failed disks, and a disk after a crash may be a snapshot. So each server remembers the boot of every
+//! server, and when 3 of those are not continued, it looks for the content of the newest version of each file in its shards.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use meshdrive_core::content::{Content, REPLICA_COUNT, StripeSet};
+use meshdrive_core::content::{Content, Holder, REPLICA_COUNT, StripeSet, TreeRoot};
 use meshdrive_core::environment::Table;
 use meshdrive_core::ids::{BootId, FileKey, PeerId};
 use meshdrive_roster::list_served_shards;
@@ -31,6 +31,13 @@ struct KnownDisks {
     failure_count: usize,
     /// The servers that may have run: those that were seen live, and all that were enrolled before this row existed.
     started_servers: BTreeSet<PeerId>,
+}
+
+/// A tree with its recorded holders, and the stripes that live servers are known to retain.
+struct Query {
+    tree: (FileKey, TreeRoot),
+    holders: Vec<Holder>,
+    stripes: StripeSet,
 }
 
 /// The result of the last check.
@@ -95,6 +102,7 @@ impl Repair {
 
     /// Returns the number of lost files, or `None` if a live server has not answered the search.
     async fn check_lost_files(&self, view: &ServerView) -> Option<u64> {
+        self.fetch_final_checkpoints(view).await;
         let mut disks = self.update_known_disks(view);
         if disks.failure_count < REPLICA_COUNT {
             return Some(0);
@@ -115,8 +123,8 @@ impl Repair {
         let new_boots =
             BTreeMap::from_iter(servers.filter_map(|server| Some((server, (view.get_boot_id(server)?, 0)))));
         let mut disks = old_disks.clone();
-        disks.checkpoints.retain(|server, _| {
-            !new_boots.contains_key(server)
+        disks.checkpoints.retain(|server, (boot_id, _)| {
+            (!new_boots.contains_key(server) || self.is_continued(view, *server, *boot_id))
                 && view.servers.get(server).is_some_and(|&presence| presence != Presence::Overdue)
         });
         disks.failure_count += old_disks.checkpoints.len() - disks.checkpoints.len();
@@ -151,22 +159,26 @@ impl Repair {
         contents: Vec<(FileKey, Content)>,
         view: &ServerView,
     ) -> Option<Vec<FileKey>> {
-        let find_stripes = |(file_key, content): (FileKey, Content)| {
-            ((file_key, content.root), view.find_source_stripes(&content.list_tree_holders()))
+        let build_query = |(file_key, content): (FileKey, Content)| {
+            let mut holders = content.list_tree_holders();
+            self.continue_statements(&mut holders, view);
+            Query { tree: (file_key, content.root), stripes: view.find_source_stripes(&holders), holders }
         };
-        let mut queries: Vec<_> = contents.into_iter().map(find_stripes).collect();
-        for server in view.iterate_live_servers() {
-            queries.retain(|(_, stripes)| *stripes != StripeSet::ALL);
-            let trees: Vec<_> = queries.iter().map(|(tree, _)| *tree).collect();
-            let holders = self.block_service.confirm_references(server, &trees).await?;
-            queries.iter_mut().zip(holders).for_each(|((_, stripes), holder)| stripes.0 |= holder.stripes.0);
+        let mut queries: Vec<_> = contents.into_iter().map(build_query).collect();
+        let mut servers = Vec::from_iter(view.iterate_live_servers());
+        servers.sort_by_key(|&server| self.environment.transport.get_round_trip_time(server));
+        // The recorded holders come first, so that a server which holds nothing gets no query.
+        for is_recorded in [true, false] {
+            for &server in &servers {
+                queries.retain(|query| query.stripes != StripeSet::ALL);
+                let is_due =
+                    |query: &&mut Query| query.holders.iter().any(|holder| holder.peer == server) == is_recorded;
+                let due_queries = Vec::from_iter(queries.iter_mut().filter(is_due));
+                let trees = Vec::from_iter(due_queries.iter().map(|query| query.tree));
+                let holders = self.block_service.confirm_references(server, &trees).await?;
+                due_queries.into_iter().zip(holders).for_each(|(query, holder)| query.stripes.0 |= holder.stripes.0);
+            }
         }
-        Some(
-            queries
-                .iter()
-                .filter(|(_, stripes)| *stripes != StripeSet::ALL)
-                .map(|((file_key, _), _)| *file_key)
-                .collect(),
-        )
+        Some(queries.iter().filter(|query| query.stripes != StripeSet::ALL).map(|query| query.tree.0).collect())
     }
 }

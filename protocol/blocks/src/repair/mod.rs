@@ -24,6 +24,7 @@ mod passes;
 mod problems;
 mod replica_reports;
 mod replication;
+mod restarts;
 mod retention_states;
 mod scrub;
 mod server_view;
@@ -31,7 +32,7 @@ mod sweep;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -39,7 +40,7 @@ use meshdrive_consensus::heads::HeadStore;
 use meshdrive_consensus::paxos::Consensus;
 use meshdrive_core::disk_mutex::DiskMutex;
 use meshdrive_core::environment::Environment;
-use meshdrive_core::ids::FileKey;
+use meshdrive_core::ids::{FileKey, PeerId};
 use meshdrive_core::liveness::Liveness;
 use meshdrive_core::roster::PeerKind;
 use meshdrive_roster::RosterStore;
@@ -79,6 +80,9 @@ pub struct Repair {
     grown_files: DiskMutex<BTreeSet<FileKey>>,
     /// The files with a new head or hold that the baseline does not list yet.
     reported_files: Mutex<baseline::FileSet>,
+    baseline: DiskMutex<Option<baseline::Baseline>>,
+    /// Those on the disk of each server's last known boot.
+    final_checkpoints: Mutex<BTreeMap<PeerId, checkpoints::Checkpoints>>,
 }
 
 impl Repair {
@@ -114,9 +118,17 @@ impl Repair {
             adoption_token: Arc::default(),
             grown_files: DiskMutex::default(),
             reported_files: Mutex::default(),
+            baseline: DiskMutex::default(),
+            final_checkpoints: Mutex::default(),
         });
         if repair.is_server() {
             repair.initialize_known_disks();
+            if repair.iterate_archived_pages().chain(repair.iterate_reference_pages()).next().is_none() {
+                repair.block_service.finish_owners();
+            }
+            repair.environment.serve(&repair, |repair, _, checkpoints::FinalCheckpointsRequest| {
+                std::future::ready(repair.list_final_checkpoints())
+            });
             repair.environment.serve(&repair, Self::handle_copy_request);
             repair.environment.serve(&repair, Self::handle_retention_request);
             repair.environment.serve(&repair, Self::handle_checkpoint_request);
@@ -132,7 +144,11 @@ impl Repair {
             repair.block_service.set_reference_observer(Box::new(move |file_key| {
                 observer.upgrade().inspect(|repair| repair.reported_files.lock().insert(file_key));
             }));
-            repair.environment.spawn(repair.clone().resume_adoptions());
+            let stop_state = repair.take_stop_state();
+            if stop_state.as_ref().is_none_or(|state| state.has_pending_adoptions) {
+                repair.environment.spawn(repair.clone().resume_adoptions());
+            }
+            *repair.baseline.lock() = stop_state.and_then(|state| state.baseline);
             repair.environment.spawn(repair.clone().run_passes());
             repair.environment.spawn(repair.clone().observe_servers());
             repair.environment.spawn(repair.clone().run_scrubs());

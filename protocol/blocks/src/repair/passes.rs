@@ -63,7 +63,7 @@ pub(crate) struct Pass {
 }
 
 /// Iterates over the pages that `list_page` reads on demand, each after the last replica reference of the previous one.
-fn iterate_pages(
+pub(crate) fn iterate_pages(
     list_page: impl Fn(Option<&ReplicaReference>) -> Vec<ReplicaReference>,
 ) -> impl Iterator<Item = Vec<ReplicaReference>> {
     let mut cursor = None;
@@ -113,17 +113,18 @@ impl Repair {
 
     pub(crate) async fn run_passes(self: Arc<Self>) {
         let (mut last_view, mut last_late_save_count) = (None::<Arc<ServerView>>, 0);
-        let (mut repetition_count, mut full_page_count, mut checked_corrupt_count) = (0, 0_u64, 0);
-        let mut baseline = None::<Baseline>;
+        let (mut repetition_count, mut checked_corrupt_count) = (0, 0);
+        let mut full_page_count = self.baseline.lock().as_ref().map_or(0, |baseline| baseline.page_count);
         // A random start keeps a server that restarts daily from auditing the same pages.
         let mut audit_count = self.environment.generate_u64() % MAX_AUDIT_PERIOD;
-        let [mut pause_end_time, mut next_pass_time, mut next_full_pass_time] = [Duration::ZERO; 3];
+        let [mut pause_end_time, mut next_pass_time] = [Duration::ZERO; 2];
+        let mut next_full_pass_time = self.environment.get_time() + self.get_full_pass_delay(self.get_pass_interval());
         let mut next_audit_time = self.environment.get_time() + self.get_pass_interval();
         loop {
             self.environment.sleep(POLL_INTERVAL).await;
             let (view, start_time) = (self.build_view(), self.environment.get_time());
             let late_save_count = self.replica_reports.late_save_count.load(Ordering::SeqCst);
-            self.collect_changed_files(baseline.as_mut());
+            self.collect_changed_files();
             let is_repetition = last_view.as_ref() == Some(&view);
             let is_due = start_time >= next_pass_time || late_save_count != last_late_save_count;
             if !view.has_majority() {
@@ -133,7 +134,10 @@ impl Repair {
                 continue;
             }
             repetition_count = if is_repetition { repetition_count + 1 } else { 0 };
-            let mut pass = Pass { checks_local_copies: view.corrupt_count != checked_corrupt_count, ..Pass::default() };
+            let loss_count = self.store.get_loss_count();
+            let checks_local_copies =
+                view.corrupt_count != checked_corrupt_count || self.has_unchecked_loss(loss_count);
+            let mut pass = Pass { checks_local_copies, ..Pass::default() };
             let mut delay = self.get_pass_interval();
             if start_time >= next_audit_time {
                 let period = full_page_count.div_ceil(AUDITED_PAGE_COUNT).clamp(1, MAX_AUDIT_PERIOD);
@@ -141,10 +145,8 @@ impl Repair {
                 (audit_count, next_audit_time) = (audit_count + 1, start_time + delay);
             }
             let may_be_partial = start_time < next_full_pass_time && pass.audit.is_none() && !pass.checks_local_copies;
-            let partial_page_count = match baseline.as_mut().filter(|_| may_be_partial) {
-                Some(baseline) => self.run_partial_pass(baseline, &view, &pass).await,
-                None => None,
-            };
+            self.fetch_final_checkpoints(&view).await;
+            let partial_page_count = if may_be_partial { self.run_partial_pass(&view, &pass).await } else { None };
             if partial_page_count.is_none() {
                 pass.baseline = Some(Mutex::new(Baseline::new(view.clone())));
                 full_page_count = self.run_pass(&pass).await;
@@ -154,6 +156,9 @@ impl Repair {
             let report = pass.report.into_inner();
             if report.damaged_count == 0 {
                 checked_corrupt_count = view.corrupt_count;
+                if pass.checks_local_copies {
+                    self.store_checked_loss_count(loss_count);
+                }
             }
             delay = FOLLOW_UP_DELAYS.get(repetition_count).map_or(delay, |&follow_up| delay.min(follow_up));
             delay = if report.is_healthy() { delay } else { delay.min(RETRY_DELAY) };
@@ -165,23 +170,25 @@ impl Repair {
             *self.replica_reports.last_pass.lock() =
                 Some(CompletedPass { view: view.clone(), late_save_count, report });
             (last_view, last_late_save_count) = (Some(view), late_save_count);
-            if let Some(new_baseline) = pass.baseline {
-                self.store_checkpoints(baseline.insert(new_baseline.into_inner())).await;
+            if let Some(mut baseline) = pass.baseline.map(Mutex::into_inner) {
+                (baseline.end_uptime, baseline.page_count) = (self.retention_states.get_uptime(), full_page_count);
+                self.store_checkpoints(&mut baseline).await;
+                *self.baseline.lock() = Some(baseline);
             }
         }
     }
 
-    /// Visits the changed files of `baseline`, and returns the number of their pages. Returns `None` if `view` needs a
+    /// Visits the changed files of the baseline, and returns the number of their pages. Returns `None` if `view` needs a
     /// full pass.
-    async fn run_partial_pass(&self, baseline: &mut Baseline, view: &ServerView, pass: &Pass) -> Option<u64> {
-        self.verify_baseline(baseline, view).await?;
+    async fn run_partial_pass(&self, view: &ServerView, pass: &Pass) -> Option<u64> {
+        self.verify_baseline(view).await?;
         let archived_deficit_count = self.evaluate_archive().await;
         // They include the replica references that have just left the archive.
-        self.collect_changed_files(Some(baseline));
-        let settled_deficit_count = baseline.count_deficits(view)?;
+        self.collect_changed_files();
+        let settled_deficit_count = self.baseline.lock().as_ref()?.count_deficits(view)?;
+        let changed_files = self.baseline.lock().as_ref()?.list_changed_files();
         let mut page_count = 0;
-        let references =
-            baseline.list_changed_files().into_iter().flat_map(|file_key| self.iterate_file_pages(file_key));
+        let references = changed_files.into_iter().flat_map(|file_key| self.iterate_file_pages(file_key));
         let pages = stream::iter(references.flatten()).boxed().chunks(PAGE_LENGTH).inspect(|_| page_count += 1);
         pages.for_each_concurrent(CONCURRENT_PAGES, |page| self.process_page(page, false, pass)).await;
         if self.store.get_health().is_nearly_full() {
@@ -193,7 +200,7 @@ impl Repair {
         Some(page_count)
     }
 
-    fn iterate_file_pages(&self, file_key: FileKey) -> impl Iterator<Item = Vec<ReplicaReference>> {
+    pub(crate) fn iterate_file_pages(&self, file_key: FileKey) -> impl Iterator<Item = Vec<ReplicaReference>> {
         iterate_pages(move |after| self.block_service.list_file_references(file_key, after, PAGE_LENGTH))
     }
 
@@ -373,7 +380,6 @@ impl Repair {
 
     /// Returns false if `reference` stays, because it has changed since it was read.
     pub(crate) async fn release_reference(&self, reference: &ReplicaReference) -> bool {
-        self.request_sweep();
         let is_released = self.block_service.release_reference(reference).await;
         if is_released {
             self.retention_states.delete_retention_state(reference);

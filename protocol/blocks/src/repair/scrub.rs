@@ -50,6 +50,7 @@ impl Repair {
             position.cursor = page.last().copied();
             self.environment.database.put_value(SCRUB_POSITION, [], &position);
         }
+        self.request_sweep();
         let position = ScrubPosition { last_end: self.retention_states.get_uptime(), cursor: None };
         self.environment.database.put_value(SCRUB_POSITION, [], &position);
     }

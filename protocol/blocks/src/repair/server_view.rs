@@ -8,13 +8,14 @@ use meshdrive_consensus::membership::{BootHistories, Instability};
 use meshdrive_core::codec::{hash_value, truncate_hash};
 use meshdrive_core::content::{Holder, REPLICA_COUNT, StripeSet, count_replicas};
 use meshdrive_core::ids::{BootId, PeerId};
+use serde::{Deserialize, Serialize};
 
 use crate::repair::Repair;
 
 /// A hash of the live servers with their boot IDs, and of the draining servers.
 pub(crate) type ServersDigest = [u8; 16];
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Presence {
     Live(BootId),
     /// Unreachable or unstable for less than the repair delay, so its replicas are not yet copied.
@@ -23,7 +24,7 @@ pub(crate) enum Presence {
     Overdue,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct ServerView {
     /// The servers that are neither removed nor declared lost.
     pub servers: BTreeMap<PeerId, Presence>,

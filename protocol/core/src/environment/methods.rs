@@ -156,6 +156,7 @@ declare_methods! {
     906 CREATE_CHECKPOINT: Servers,
     907 WITNESS_EXPIRY: Servers,
     908 SEARCH_OBJECTS: Writers,
+    950 LIST_FINAL_CHECKPOINTS: Servers,
 
     // drive and node
     1000 FORWARD_APPEND: Writers,

@@ -164,7 +164,10 @@ impl FaultInjector {
             Fault::EmptyDisk => return self.disk_losses.replace_disk(peer, false),
             Fault::EmptyDisksOfVoters => world.spawn(self.clone().wipe_latest_voters()),
             Fault::Crash => {
-                cluster.stop_peer(peer, World::crash_peer);
+                match world.generate_range(0..3) {
+                    0 => cluster.shut_down_peer(peer),
+                    _ => cluster.stop_peer(peer, World::crash_peer),
+                }
                 self.disk_losses.create_backup(peer);
             }
             Fault::PowerLossEverywhere => peers.iter().for_each(|&peer| cluster.stop_peer(peer, World::cut_power)),

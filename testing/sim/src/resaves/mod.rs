@@ -111,7 +111,7 @@ impl Schedule {
 
     async fn restart_servers(&self) {
         let (cluster, servers) = (&self.cluster, self.cluster.plan.topology.list_servers());
-        servers.iter().for_each(|&server| cluster.stop_peer(server, World::stop_peer));
+        servers.iter().for_each(|&server| cluster.shut_down_peer(server));
         servers.iter().for_each(|&server| cluster.start_peer(server));
         cluster.world.sleep(SETTLEMENT_DURATION).await;
     }

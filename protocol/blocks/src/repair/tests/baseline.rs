@@ -15,7 +15,7 @@ const OUTAGE_DURATION: Duration = Duration::from_secs(8);
 const SERVER: PeerId = PeerId(1);
 
 impl Cluster {
-    fn start_with_rare_passes() -> Self {
+    pub fn start_with_rare_passes() -> Self {
         let cluster = Self::start_with(|spec| {
             (spec.retention_seconds, spec.repair_delay_seconds) = (4 * PASS_INTERVAL.as_secs(), REPAIR_DELAY.as_secs());
         });
@@ -25,7 +25,7 @@ impl Cluster {
     }
 
     /// Saves `file_count` files, and returns just after the next full pass.
-    fn save_settled_files(&self, file_count: usize) -> Vec<Content> {
+    pub fn save_settled_files(&self, file_count: usize) -> Vec<Content> {
         let contents = (0..file_count).map(|index| self.save_file(&format!("file-{index}")).1).collect();
         let elapsed_seconds = self.simulation.get_time().as_secs() % PASS_INTERVAL.as_secs();
         self.simulation.run_for(PASS_INTERVAL + Duration::from_secs(30) - Duration::from_secs(elapsed_seconds));
@@ -45,7 +45,7 @@ impl Cluster {
         assert!(codes.contains(&"under_replicated".to_owned()), "{codes:?}");
     }
 
-    fn assert_contents_are_replicated(&self, contents: &[Content]) {
+    pub fn assert_contents_are_replicated(&self, contents: &[Content]) {
         self.wait_for_clean_status();
         assert!(contents.iter().all(|content| self.count_retaining_hosts(content.root) >= REPLICA_COUNT));
     }

@@ -173,7 +173,6 @@ impl Cluster {
         let repair = self.get_repair(server);
         if let Some(reference) = repair.block_service.get_reference(file_key, root) {
             assert!(self.simulation.block_on(repair.block_service.release_reference(&reference)));
-            repair.request_sweep();
             self.simulation.block_on(repair.sweep_objects());
         }
     }

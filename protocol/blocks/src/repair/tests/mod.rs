@@ -10,4 +10,6 @@ mod deltas;
 mod expiry;
 mod maintenance;
 mod purges;
+mod restarts;
 mod status;
+mod sweeps;

@@ -12,11 +12,12 @@ use futures::stream::FuturesUnordered;
 use hashlink::LruCache;
 use meshdrive_core::content::{Availability, Content, ContentSource, StripeSet, TreeRoot};
 use meshdrive_core::content_tree::ContentError;
-use meshdrive_core::environment::{Table, wait_until};
+use meshdrive_core::environment::{Table, WriteBatch, wait_until};
 use meshdrive_core::ids::{FileKey, ObjectId, PeerId};
 use parking_lot::Mutex;
 
 use super::ReplicaReference;
+use super::owners::ReleasedTree;
 use super::references::{Acquisition, encode_key};
 use super::votes::DELIVERY_TIMEOUT;
 use crate::transfer::BlockService;
@@ -75,7 +76,11 @@ impl BlockService {
 
     /// Ends the delta of `reference`, whose tree has enough holders. The next sweep releases the objects.
     pub fn release_delta(&self, reference: &ReplicaReference) {
-        self.environment.database.delete_value(DELTAS, encode_key(reference.file_key, reference.root));
+        let Some(delta_ids) = self.get_delta(reference.file_key, reference.root) else { return };
+        let mut batch = WriteBatch::default();
+        batch.delete(DELTAS, encode_key(reference.file_key, reference.root));
+        self.queue_released_tree(&mut batch, &ReleasedTree { root: None, delta_ids });
+        self.environment.database.write(batch);
     }
 
     /// Syncs the delta of `content`, under a replica reference without stripes.

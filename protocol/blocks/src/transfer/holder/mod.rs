@@ -5,6 +5,7 @@ mod chain;
 mod deltas;
 mod fragments;
 mod incoming_uploads;
+mod owners;
 mod receipts;
 mod references;
 mod retention;

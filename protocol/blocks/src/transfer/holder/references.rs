@@ -139,13 +139,15 @@ impl<'a> Acquisition<'a> {
 
     /// Returns whether the share of `subtree` is known to be retained already.
     pub fn is_retained(&self, subtree: TreeRoot) -> bool {
-        self.block_service.holder.reference_tracker.lock().retention.is_retained(subtree, self.tree.stripes)
+        let mut reference_tracker = self.block_service.holder.reference_tracker.lock();
+        reference_tracker.retention.is_retained(self.file_key, subtree, self.tree.stripes)
     }
 
     /// Keeps each sweep that overlaps this acquisition from releasing `ids`. It is called before they are retained.
     pub fn mark_objects(&self, ids: &[ObjectId]) {
         let mut reference_tracker = self.block_service.holder.reference_tracker.lock();
         reference_tracker.retention.mark_objects(ids);
+        self.block_service.add_owner(self.file_key, ids);
         reference_tracker.incoming_ids.entry(self.number).or_default().extend(ids);
     }
 
@@ -155,8 +157,8 @@ impl<'a> Acquisition<'a> {
         let mut reference_tracker = self.block_service.holder.reference_tracker.lock();
         self.block_service.write_reference(&reference_tracker, self.file_key, self.tree.root, self.tree.stripes);
         reference_tracker.synced_trees.insert(self.file_key, self.tree);
-        for &page in new_objects.iter().filter(|object| object.height > 0) {
-            reference_tracker.retention.add_subtree(page, self.tree.stripes, self.epoch);
+        for &object in new_objects {
+            reference_tracker.retention.add_subtree(self.file_key, object, self.tree.stripes, self.epoch);
         }
     }
 }
@@ -211,6 +213,16 @@ impl BlockService {
     /// Like [`Self::list_references`], for the archived ones.
     pub fn list_archived_references(&self, after: Option<&ReplicaReference>, limit: usize) -> Vec<ReplicaReference> {
         self.scan_references(ARCHIVED_REFERENCES, &[], after, limit)
+    }
+
+    /// Like [`Self::list_archived_references`], for one file.
+    pub fn list_archived_file_references(
+        &self,
+        file_key: FileKey,
+        after: Option<&ReplicaReference>,
+        limit: usize,
+    ) -> Vec<ReplicaReference> {
+        self.scan_references(ARCHIVED_REFERENCES, &file_key.to_bytes(), after, limit)
     }
 
     fn scan_references(
@@ -288,7 +300,10 @@ impl BlockService {
             {
                 reference_tracker.synced_trees.remove(&reference.file_key);
             }
-            self.environment.database.delete_value(REFERENCES, encode_key(reference.file_key, reference.root));
+            let mut batch = WriteBatch::default();
+            batch.delete(REFERENCES, encode_key(reference.file_key, reference.root));
+            self.queue_released_share(&mut batch, reference);
+            self.environment.database.write(batch);
             self.release_delta(reference);
         }
         is_unused

@@ -24,7 +24,8 @@ pub struct RetentionEpoch {
 /// The subtrees that are known to be retained, and the objects that a running sweep must spare.
 pub struct RetentionCache {
     epoch: RetentionEpoch,
-    subtrees: LruCache<TreeRoot, StripeSet>,
+    /// Index pages, each with a file that owns all objects of its share.
+    subtrees: LruCache<(FileKey, TreeRoot), StripeSet>,
     /// While a sweep runs: the objects that were retained or confirmed since it began.
     marked_ids: Option<HashSet<ObjectId>>,
 }
@@ -46,15 +47,15 @@ impl RetentionCache {
     }
 
     /// Returns whether the share `stripes` of `subtree` is known to be retained.
-    pub fn is_retained(&mut self, subtree: TreeRoot, stripes: StripeSet) -> bool {
-        self.subtrees.get(&subtree).is_some_and(|retained| stripes.0 & !retained.0 == 0)
+    pub fn is_retained(&mut self, file_key: FileKey, subtree: TreeRoot, stripes: StripeSet) -> bool {
+        self.subtrees.get(&(file_key, subtree)).is_some_and(|retained| stripes.0 & !retained.0 == 0)
     }
 
     /// Records the result of a check that began in `epoch`.
-    pub fn add_subtree(&mut self, subtree: TreeRoot, stripes: StripeSet, epoch: RetentionEpoch) {
-        if epoch == self.epoch && stripes.0 != 0 {
-            let known = self.subtrees.peek(&subtree).map_or(0, |retained| retained.0);
-            self.subtrees.insert(subtree, StripeSet(known | stripes.0));
+    pub fn add_subtree(&mut self, file_key: FileKey, subtree: TreeRoot, stripes: StripeSet, epoch: RetentionEpoch) {
+        if epoch == self.epoch && stripes.0 != 0 && subtree.height > 0 {
+            let known = self.subtrees.peek(&(file_key, subtree)).map_or(0, |retained| retained.0);
+            self.subtrees.insert((file_key, subtree), StripeSet(known | stripes.0));
         }
     }
 
@@ -69,9 +70,13 @@ impl RetentionCache {
         self.marked_ids.as_ref().is_some_and(|marked_ids| marked_ids.contains(&id))
     }
 
-    pub fn begin_sweep(&mut self) {
+    /// Forgets the subtrees of the files that pass `is_swept`. A sweep calls it before it lists their replica references.
+    pub fn remove_subtrees(&mut self, is_swept: impl Fn(&FileKey) -> bool) {
         self.epoch.sweep_count += 1;
-        self.subtrees.clear();
+        self.subtrees.retain(|(file_key, _), _| !is_swept(file_key));
+    }
+
+    pub fn begin_sweep(&mut self) {
         self.marked_ids = Some(HashSet::new());
     }
 
@@ -87,7 +92,7 @@ impl BlockService {
         // If the replica reference is released and swept during the check, `epoch` keeps the result out of the cache.
         let epoch = self.holder.reference_tracker.lock().retention.refresh_epoch(self.store.get_corrupt_count());
         let Some(reference) = self.get_reference(file_key, root) else { return StripeSet::default() };
-        let stripes = self.check_subtree(root, reference.stripes, epoch).await;
+        let stripes = self.check_subtree(file_key, root, reference.stripes, epoch).await;
         tokio::task::consume_budget().await;
         stripes
     }
@@ -107,13 +112,21 @@ impl BlockService {
     }
 
     /// Returns those of `stripes` whose objects below `subtree` are all retained.
-    async fn check_subtree(&self, subtree: TreeRoot, mut stripes: StripeSet, epoch: RetentionEpoch) -> StripeSet {
+    async fn check_subtree(
+        &self,
+        file_key: FileKey,
+        subtree: TreeRoot,
+        mut stripes: StripeSet,
+        epoch: RetentionEpoch,
+    ) -> StripeSet {
         {
             let cache = &mut self.holder.reference_tracker.lock().retention;
-            if stripes.0 == 0 || !is_in_share(subtree, stripes) || cache.is_retained(subtree, stripes) {
+            if stripes.0 == 0 || !is_in_share(subtree, stripes) || cache.is_retained(file_key, subtree, stripes) {
                 return stripes;
             }
             cache.mark_objects(&[subtree.id]);
+            // The acquisition may have failed, and the objects be retained for another file.
+            self.ensure_owner(file_key, subtree.id);
         }
         if !self.store.is_retained(Retention::Replica, subtree.id) {
             let lost_stripes = if subtree.height > 0 { u64::MAX } else { 1 << StripeSet::get_stripe(subtree.id) };
@@ -122,10 +135,10 @@ impl BlockService {
         if subtree.height > 0 {
             let Ok(children) = read_children(&self.store, subtree).await else { return StripeSet::default() };
             for child in children {
-                stripes = Box::pin(self.check_subtree(child, stripes, epoch)).await;
+                stripes = Box::pin(self.check_subtree(file_key, child, stripes, epoch)).await;
             }
         }
-        self.holder.reference_tracker.lock().retention.add_subtree(subtree, stripes, epoch);
+        self.holder.reference_tracker.lock().retention.add_subtree(file_key, subtree, stripes, epoch);
         stripes
     }
 }
