@@ -8,9 +8,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use meshdrive_core::codec::{hash_value, truncate_hash};
-use meshdrive_core::content::{Holder, StripeSet, TreeRoot};
+use meshdrive_core::content::{Holder, TreeRoot};
 use meshdrive_core::environment::{Table, WriteBatch};
-use meshdrive_core::ids::{BootId, FileKey, ObjectId, PeerId};
+use meshdrive_core::ids::{BootId, FileKey, PeerId};
 use serde::{Deserialize, Serialize};
 
 use crate::repair::checkpoints::Checkpoints;
@@ -65,10 +65,10 @@ impl Repair {
         self.list_groups().iter().map(|group| group.member_count).sum()
     }
 
-    fn has_archived_references(&self, file_key: FileKey) -> bool {
-        let root = TreeRoot { id: ObjectId([0; 32]), height: 0 };
-        let cursor = ReplicaReference { file_key, root, stripes: StripeSet::default(), nonce: 0 };
-        self.block_service.list_archived_references(Some(&cursor), 1).iter().any(|next| next.file_key == file_key)
+    /// Returns whether the archive is for `file_key`, of which one page has `reference_count` replica references.
+    pub(crate) fn has_many_versions(&self, file_key: FileKey, reference_count: usize) -> bool {
+        reference_count >= MIN_ARCHIVED_REFERENCE_COUNT
+            || !self.block_service.list_archived_file_references(file_key, None, 1).is_empty()
     }
 
     /// Archives those of `references` that need no further work. Their retention states are stored.
@@ -82,8 +82,7 @@ impl Repair {
         let references: Vec<_> = references.iter().filter(is_archivable).collect();
         let files = references.chunk_by(|left, right| left.reference.file_key == right.reference.file_key);
         let has_many_versions = |references: &&[&EvaluatedReference]| {
-            references.len() >= MIN_ARCHIVED_REFERENCE_COUNT
-                || self.has_archived_references(references[0].reference.file_key)
+            self.has_many_versions(references[0].reference.file_key, references.len())
         };
         let references = files.filter(has_many_versions).collect::<Vec<_>>().concat();
         let holders = references.iter().flat_map(|evaluated| &evaluated.state.holders);

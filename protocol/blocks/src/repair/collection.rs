@@ -13,7 +13,6 @@ use meshdrive_core::entry::Entry;
 use meshdrive_core::ids::FileKey;
 use meshdrive_core::record::{LogId, Record};
 
-use crate::repair::archive::MIN_ARCHIVED_REFERENCE_COUNT;
 use crate::repair::history_search::{BLOCK_SUMMARIES, Fingerprint, HistoryIndexes};
 use crate::repair::retention_states::{EvaluatedReference, ReceiptHorizon, RetentionState};
 use crate::repair::{Repair, STEP_TIMEOUT};
@@ -117,9 +116,9 @@ impl Repair {
         expired_references.retain(|evaluated| self.is_expired(evaluated));
         // Only replica references with closed receipt horizons are archived, and no later save closes those of a file
         // that has stopped growing.
+        let has_many_versions = !open_references.is_empty() && self.has_many_versions(file_key, reference_count);
         let is_archivable = |evaluated: &EvaluatedReference| {
-            reference_count >= MIN_ARCHIVED_REFERENCE_COUNT
-                && self.retention_states.get_idle_duration(&evaluated.state) >= Some(MIN_UNUSED_LIFETIME)
+            has_many_versions && self.retention_states.get_idle_duration(&evaluated.state) >= Some(MIN_UNUSED_LIFETIME)
         };
         // An intent that has outlasted a pass was left unsettled by its writer, and may be an acknowledged version.
         let find_due_slot = |evaluated: &EvaluatedReference| match evaluated.state.horizon? {

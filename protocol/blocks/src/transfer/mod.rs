@@ -12,7 +12,7 @@ mod disk_conditions;
 mod download;
 mod holder;
 mod memory_budget;
-mod messages;
+pub(crate) mod messages;
 mod metrics;
 mod monitor;
 mod policy;
