@@ -40,6 +40,7 @@ impl Repair {
             };
             self.environment.database.put_value(RESTART_STATE, STOP_STATE_KEY, &state);
             self.store_final_checkpoint();
+            self.store.record_open_packs();
             self.retention_states.store_uptime();
         }
     }

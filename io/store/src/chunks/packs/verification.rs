@@ -26,6 +26,12 @@ impl ChunkStore {
         self.packs.run_blocking(|packs| packs.record_finished_packs()).await;
     }
 
+    /// Records the change times of the packs that are still open, before a clean stop. A later write changes them again.
+    pub fn record_open_packs(&self) {
+        let packs = self.packs.index.lock().unrecorded_packs.clone();
+        packs.into_iter().for_each(|pack| self.packs.record_change_time(pack, self.packs.files.read_change_time(pack)));
+    }
+
     /// Like [`ChunkStore::verify_packs`], for the packs that contain `ids`.
     pub async fn verify_objects(&self, ids: &[ObjectId]) {
         self.packs.verify_objects(ids).await;
