@@ -25,7 +25,8 @@ The baseline is stored at the stop, and deleted at the start. A crash costs what
 valid holder, and asks recorded holders first. All 5 acceptors still search: with one, the report would end whenever that one is absent or restored.
 
 With the final checkpoint alone, a restart still took 0.25 reads for each chunk in a store of 47,000 chunks. That was the verification of the packs that had been open,
-so the stop now records their change times.
+so the stop now records their change times. Of the remaining 7,100 reads, 6,700 were SQLite reading a write-ahead log that was checkpointed
+already, so the stop also commits once more, which restarts that log.
 
 ## Sweeps
 
@@ -46,7 +47,7 @@ Dev profile, one run each on a loaded machine, at a tenth and at the full size. 
 | --- | --- | --- |
 | WAN bytes at a metered site for 3 restarts, for each of 3,000 files | 468 | 2 |
 | Reads to collect one file, for each of 47,000 chunks | 1.2 (fd01d72) | 0.01 |
-| Reads after a clean restart, for each chunk | 1.39 | RESTART_READS |
+| Reads after a clean restart, for each chunk | 1.39 | 0.12 |
 
 `restart_costs_the_same_with_ten_times_the_versions` failed after this change, which shifts the timing of passes. The fault was older: if the last page of a long history had fewer than
 64 replica references, their receipt horizons stayed open, and they were never archived.

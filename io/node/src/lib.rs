@@ -128,5 +128,7 @@ impl Node {
         if let Err(error) = self.database.sync().await {
             tracing::warn!(%error, "cannot store the cached metadata");
         }
+        let database = self.database.clone();
+        tokio::task::spawn_blocking(move || database.commit_overlay()).await.ok();
     }
 }

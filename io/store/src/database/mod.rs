@@ -219,6 +219,16 @@ impl SqliteDatabase {
         Ok(Arc::new(database))
     }
 
+    /// Commits the overlay to SQLite, and blocks until that has succeeded or failed.
+    ///
+    /// A commit after a checkpoint restarts the write-ahead log, which the next start would otherwise read again.
+    pub fn commit_overlay(&self) {
+        let mut state = self.shared.state.lock();
+        state.is_commit_requested = true;
+        self.shared.work_added.notify_one();
+        self.shared.commit_finished.wait_while(&mut state, |state| state.is_commit_requested);
+    }
+
     /// Reads up to `limit` rows of any table from `cursor` on, which stops the peer if one is damaged. Returns the next
     /// cursor, unless they were the last. The first cursor is empty.
     pub fn verify_rows(&self, cursor: Vec<u8>, limit: usize) -> Option<Vec<u8>> {
