@@ -13,7 +13,6 @@ use meshdrive_core::interface::{
     WriteMode, WriteOptions,
 };
 use meshdrive_core::path::DrivePath;
-use meshdrive_metadata::namespace::BaseRule;
 
 use crate::Services;
 
@@ -93,16 +92,11 @@ impl Drive for Services {
     }
 
     async fn set_attributes(&self, path: &DrivePath, options: WriteOptions) -> DriveResult<VersionInfo> {
-        let write = async {
-            self.namespace.begin_write(path, BaseRule::OptionalButExists, options).await?.commit_attributes().await
-        };
-        self.finish_save(path, write.await).await
+        self.finish_save(path, self.namespace.set_attributes(path, options).await).await
     }
 
     async fn delete_file(&self, path: &DrivePath, options: WriteOptions) -> DriveResult<VersionInfo> {
-        let write =
-            async { self.namespace.begin_write(path, BaseRule::Required, options).await?.commit_deletion().await };
-        self.finish_save(path, write.await).await
+        self.finish_save(path, self.namespace.delete_file(path, options).await).await
     }
 
     async fn move_entry(&self, request: MoveRequest, options: WriteOptions) -> DriveResult<VersionInfo> {

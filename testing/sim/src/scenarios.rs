@@ -2,6 +2,7 @@
 
 mod backups;
 mod catalogs;
+mod claimed_paths;
 mod cold_start;
 mod content;
 mod contention;
@@ -161,6 +162,8 @@ async fn begin_append(
     let save = async move { services.saver.save_file(&path, WriteMode::Append, body, options).await };
     let result = cluster.world.spawn_on(peer, save);
     start.await.unwrap();
+    // The peer confirms the path beside the upload.
+    cluster.world.sleep(ROUND_TRIP * 2).await;
     async move {
         drop(end_sender);
         result.await.unwrap()

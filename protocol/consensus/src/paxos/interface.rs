@@ -7,6 +7,7 @@ use bytes::Bytes;
 use meshdrive_core::certificate::CertifiedRecord;
 use meshdrive_core::entry::Entry;
 use meshdrive_core::ids::{KeyVersion, LeaseEpoch, PeerId, RequestId, Signature};
+use meshdrive_core::link::LinkChange;
 use meshdrive_core::record::{Expiry, Intent, LogId, SignedRecord};
 use meshdrive_core::roster::Roster;
 
@@ -25,7 +26,7 @@ pub enum LeaseClaim {
     Unleased,
     /// The lease of this epoch must be live, and belong to this peer's member.
     Held(LeaseEpoch),
-    /// Leases do not apply. It is valid for [`Draft::Noop`], [`Draft::Expire`] and [`Draft::Control`].
+    /// Leases do not apply. It is valid for [`Draft::Noop`], [`Draft::Link`], [`Draft::Expire`] and [`Draft::Control`].
     Ignored,
     /// An admin ends any lease. It is valid for [`Draft::Release`], which then takes the next epoch.
     Overriding,
@@ -110,6 +111,8 @@ pub enum Draft {
     Release,
     /// Fills a slot and changes nothing.
     Noop,
+    /// A no-op that changes the link of a directory.
+    Link(LinkChange),
     /// A no-op that raises the log's expired version, with the signature of the witness. Only a server may propose it.
     Expire(Expiry, Signature),
     /// An encoded roster change or cutover.

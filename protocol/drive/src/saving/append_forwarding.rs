@@ -86,7 +86,14 @@ impl FileSaver {
                 }
             }
             loop {
-                let is_unleased = write.prepare_forwarding(get_remaining_time()?).await?;
+                let is_unleased = write.prepare_forwarding(get_remaining_time()?).await;
+                if write.is_refuted() && open_slot > 0 {
+                    if let Some(info) = write.decide_proposal(open_slot).await? {
+                        return Ok(info);
+                    }
+                    open_slot = 0;
+                }
+                let is_unleased = is_unleased?;
                 let batcher = self.choose_batcher(write.get_file_key()).filter(|_| is_unleased);
                 let mut leaves_queue = batcher.is_some();
                 if let Some(batcher) = batcher {

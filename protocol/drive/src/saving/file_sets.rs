@@ -5,8 +5,10 @@ use meshdrive_core::interface::{
     DriveError, DriveResult, DriveStream, FileSetPart, MAX_FILE_SET_PARTS, PartChange, VersionInfo, WriteMode,
     WriteOptions,
 };
-use meshdrive_metadata::namespace::BaseRule;
+use meshdrive_metadata::namespace::{BaseRule, PendingWrite};
 
+use crate::saving::save::CONFIRMATION_DELAY;
+use crate::saving::staged_content::StagedContent;
 use crate::saving::{FileSaver, chunker, declare_body};
 
 /// The acceptors hold the first parts of a set up to these limits. Later parts need fewer copies, but wait for receipts.
@@ -23,8 +25,16 @@ impl FileSaver {
         let WriteOptions { mut idempotency_key, releases_lease, parent_id, timeout, .. } = options;
         let _permit = self.acquire_permit(timeout).await?;
         let has_key = idempotency_key.is_some();
-        let (mut writes, mut contents, mut total_length) = (Vec::new(), Vec::new(), 0_u64);
-        while let Some(part) = chunker::wait_for_client(&self.environment, timeout, parts.try_next()).await? {
+        let (mut writes, mut contents, mut modes, mut total_length) = (Vec::new(), Vec::new(), Vec::new(), 0_u64);
+        while let Some(part) = self
+            .namespace
+            .confirm_during(
+                &writes,
+                CONFIRMATION_DELAY,
+                chunker::wait_for_client(&self.environment, timeout, parts.try_next()),
+            )
+            .await?
+        {
             if writes.len() == MAX_FILE_SET_PARTS {
                 return Err(DriveError::TooLarge(format!("a file set has at most {MAX_FILE_SET_PARTS} files")));
             }
@@ -64,29 +74,66 @@ impl FileSaver {
                 must_create: false,
                 replaced_entries: None,
             };
-            let mut chunker = self.uploader.open_client_body(body, &mode, timeout).await?;
+            let mut chunker = self
+                .namespace
+                .confirm_during(&writes, CONFIRMATION_DELAY, self.uploader.open_client_body(body, &mode, timeout))
+                .await?;
             if has_key {
                 chunker.start_digest();
             }
-            let mut write = self.namespace.begin_part(&writes, &path, base_rule, options).await?;
             total_length = total_length.saturating_add(chunker.get_length().unwrap_or(u64::MAX));
             let is_small = total_length <= MAX_VOTER_BYTES && writes.len() < MAX_VOTER_PARTS;
-            if !write.is_saved() {
-                let head = write.predict_head().await;
-                contents.push(self.stage_content(&write, head, mode.clone(), &mut chunker, is_small).await?);
+            let write = loop {
+                match self.namespace.begin_part(&writes, &path, base_rule, options.clone(), is_small).await {
+                    Ok(write) => break write,
+                    Err(error) => self.relocate_parts(&mut writes, &modes, &mut contents, error).await?,
+                }
+            };
+            writes.push(write);
+            if let Some(write) = writes.last().filter(|write| !write.is_saved()) {
+                let staging = async {
+                    self.stage_content(write, write.predict_head().await, mode.clone(), &mut chunker, is_small).await
+                };
+                contents.push(self.namespace.confirm_during(&writes, CONFIRMATION_DELAY, Box::pin(staging)).await?);
             }
-            declare_body(&mut write, &mode, &mut chunker).await?;
+            let write = writes.last_mut().expect("the part has been added");
+            declare_body(write, &mode, &mut chunker).await?;
             if is_deletion {
                 write.set_deletion();
             }
             if let Some((file_key, version)) = source {
                 write.set_copy(file_key, version);
             }
-            writes.push(write);
+            modes.push(mode);
         }
-        let versions = self.namespace.commit_file_set(&writes, &mut contents).await?;
+        let versions = loop {
+            match self.namespace.commit_file_set(&writes, &mut contents).await {
+                Ok(versions) => break versions,
+                Err(error) => self.relocate_parts(&mut writes, &modes, &mut contents, error).await?,
+            }
+        };
         writes.iter().zip(&contents).for_each(|(write, content)| self.record_saved(write, content));
         Ok(versions)
+    }
+
+    /// Returns `error`, unless it may stem from a directory that `writes` have claimed. Then it resolves them all again.
+    async fn relocate_parts(
+        &self,
+        writes: &mut [PendingWrite<'_>],
+        modes: &[WriteMode],
+        contents: &mut [StagedContent],
+        error: DriveError,
+    ) -> DriveResult<()> {
+        self.namespace.must_relocate(writes, &error).await?.then_some(()).ok_or(error)?;
+        for (index, mode) in modes.iter().enumerate() {
+            let (earlier_parts, [write, ..]) = writes.split_at_mut(index) else { break };
+            let former_key = write.get_file_key();
+            Box::pin(write.resolve_part_again(earlier_parts)).await?;
+            if let Some(content) = contents.get_mut(index) {
+                Box::pin(self.stage_again(write, former_key, mode, content)).await?;
+            }
+        }
+        Ok(())
     }
 }
 

@@ -1,5 +1,6 @@
 //! One save, from the client's body to its reply.
 
+use std::slice;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -26,6 +27,8 @@ const EARLY_CHECK_BYTES: u64 = 4 << 20;
 const MAX_SHORT_UPLOAD_BYTES: u64 = 16 << 20;
 /// A new file of up to this length is sent during the lookup of its head, and again if that finds a tombstone.
 const MAX_SPECULATIVE_BYTES: u64 = 128 << 10;
+/// A write that waits this long for its uplink, or for the next part of its file set, confirms its claims meanwhile.
+pub(super) const CONFIRMATION_DELAY: Duration = Duration::from_millis(25);
 /// A body of more chunks than this can be resumed.
 const MAX_UNRESUMABLE_CHUNKS: u64 = 2;
 
@@ -63,10 +66,10 @@ impl FileSaver {
         let is_plain_append = mode == WriteMode::Append
             && (&options.base_etag, options.lease_epoch, &options.attributes) == (&None, None, &Attributes::default());
         let is_large = chunker.get_length().is_none_or(|length| length > EARLY_CHECK_BYTES);
-        let mut write = self.namespace.begin_early_write(path, base_rule, options).await?;
-        if is_large {
-            write.wait_for_directories().await?;
-        }
+        let mut write = match is_large || restore_source.is_some() {
+            true => self.namespace.begin_write(path, base_rule, options).await?,
+            false => self.namespace.begin_claimed_write(path, base_rule, options).await?,
+        };
         if write.is_saved() {
             declare_body(&mut write, &mode, &mut chunker).await?;
             return write.acknowledge_commit(&write.read_saved_commit().await?).await;
@@ -113,6 +116,7 @@ impl FileSaver {
             }
             head = write.predict_head().await;
         }
+        let delay = if chunker.peek_whole_body().is_some() { CONFIRMATION_DELAY } else { Duration::ZERO };
         let lookup = OptionFuture::from(needs_lookup.then(|| write.predict_head()));
         let staging = async {
             let mut content = self.begin_staging(&write, head, mode.clone(), &mut chunker, true).await?;
@@ -121,30 +125,45 @@ impl FileSaver {
             content.wait_for_upload().await?;
             DriveResult::Ok(content)
         };
-        let mut content = join(lookup, Box::pin(staging)).await.1?;
+        let mut content =
+            self.namespace.confirm_during(slice::from_ref(&write), delay, join(lookup, Box::pin(staging))).await.1?;
         declare_body(&mut write, &mode, &mut chunker).await?;
         loop {
             let file_key = write.get_file_key();
             match Box::pin(self.commit_content(&write, &mut content, timeout, QueueWait::WhileProgressing)).await {
                 Ok(saved) => return Ok(saved),
-                // It fails unless another write may have taken the name of a missing directory.
+                // It fails unless a claimed directory has changed, or another write has taken a missing one's name.
                 Err(error) => write.relocate_after(error).await?,
             }
-            if write.get_file_key() != file_key {
-                let mut chunker = self.uploader.open_body(content.read_body(), &mode, timeout).await?;
-                content =
-                    self.stage_content(&write, write.predict_head().await, mode.clone(), &mut chunker, true).await?;
-            }
+            self.stage_again(&write, file_key, &mode, &mut content).await?;
         }
+    }
+
+    /// Sends `content` again if `write` was resolved again, and no longer leads to `former_key`.
+    pub(super) async fn stage_again(
+        &self,
+        write: &PendingWrite<'_>,
+        former_key: FileKey,
+        mode: &WriteMode,
+        content: &mut StagedContent,
+    ) -> DriveResult<()> {
+        // No other log has the base of a write.
+        if write.get_file_key() != former_key && !write.is_saved() && !write.has_base() {
+            let mut chunker = self.uploader.open_body(content.read_body(), mode, write.get_timeout()).await?;
+            *content = self.stage_content(write, write.predict_head().await, mode.clone(), &mut chunker, true).await?;
+        }
+        Ok(())
     }
 
     /// Appends `body`, and resolves the path again if its directory is moved while the append waits behind others.
     async fn append_across_moves(&self, mut write: PendingWrite<'_>, body: Bytes) -> DriveResult<VersionInfo> {
         let (mut result, mut deadline) = (self.append_unconditionally(&write, body.clone()).await, None);
-        while result.is_err() && write.is_moved() {
+        while let Err(error) = &result {
             let now = self.environment.get_time();
+            if !write.is_moved() {
+                write.relocate_after(error.clone()).await?;
             // The new resolution also settles the attempts in the former log.
-            if now > *deadline.get_or_insert(now.saturating_add(write.get_timeout()))
+            } else if now > *deadline.get_or_insert(now.saturating_add(write.get_timeout()))
                 || write.resolve_again().await.is_err()
             {
                 break;

@@ -21,6 +21,7 @@ use meshdrive_core::record::LogId;
 use meshdrive_core::roster::Role;
 
 use crate::namespace::versions::NewVersion;
+use crate::namespace::writes::Probe;
 use crate::namespace::writes::operations::Operation;
 use crate::namespace::{BodyDigest, FileVersion, Namespace, PathLink, PendingWrite, PreparedContent};
 
@@ -218,11 +219,26 @@ impl PendingWrite<'_> {
         self.namespace.environment.signer.sign(&digest)
     }
 
-    /// Asks a quorum whether the file is free of leases. Afterwards this peer's roster has every removal that
-    /// returned before the call, so the body cannot be handed to a removed server.
+    /// Asks a quorum whether the file is free of leases, and confirms the claimed path. Afterwards this peer's roster has
+    /// every removal that returned before the call, so the body cannot be handed to a removed server.
     pub async fn prepare_forwarding(&self, timeout: Duration) -> DriveResult<bool> {
-        let lease = self.namespace.consensus.reader.peek_lease(LogId::File(self.get_file_key()), timeout).await;
-        lease.map(|lease| lease.is_none()).map_err(|error| self.namespace.convert_consensus_error(error))
+        let lease = self.namespace.consensus.reader.peek_lease(LogId::File(self.get_file_key()), timeout);
+        let lease = lease.map(|lease| lease.map_err(|error| self.namespace.convert_consensus_error(error)));
+        Ok(try_join(lease, self.check_claims()).await?.0.is_none())
+    }
+
+    /// Decides `slot`, for which an abandoned commit has proposed this write. Returns the result if the log then has it.
+    pub async fn decide_proposal(&self, slot: Slot) -> DriveResult<Option<VersionInfo>> {
+        let log = LogId::File(self.get_file_key());
+        self.namespace
+            .consensus
+            .proposer
+            .fill_slot(log, slot, self.get_timeout())
+            .await
+            .or(Err(DriveError::OutcomeUnknown))?;
+        let Probe::Decided(committed) = self.probe_log().await? else { return Ok(None) };
+        self.path_status.claims.record_decision();
+        self.acknowledge_commit(&committed).await.map(Some)
     }
 
     /// Returns the result of this write, which `server` reports as saved in `entry`, at or before `head`.

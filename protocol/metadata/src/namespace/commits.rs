@@ -5,14 +5,15 @@ use std::time::Duration;
 use meshdrive_consensus::paxos::{Commit, CommitRequest, Committed, Draft, QueueWait, Step};
 use meshdrive_core::entry::EntryKind;
 use meshdrive_core::ids::{Slot, Version};
-use meshdrive_core::interface::{Attributes, DriveResult, Etag, VersionInfo};
+use meshdrive_core::interface::{Attributes, DriveResult, Etag, VersionInfo, WriteOptions};
+use meshdrive_core::path::DrivePath;
 use meshdrive_core::record::LogId;
 
 use crate::namespace::shapefiles::NoContent;
 use crate::namespace::versions::{LogState, NewVersion};
 use crate::namespace::writes::new_directories::ProposedDirectory;
 use crate::namespace::writes::operations::Operation;
-use crate::namespace::{PendingWrite, PreparedContent};
+use crate::namespace::{BaseRule, Namespace, PendingWrite, PreparedContent};
 
 /// The attempts of one write. The caller alternates [`Self::prepare`] and [`Self::propose`].
 pub struct WriteCommit<'a> {
@@ -22,6 +23,10 @@ pub struct WriteCommit<'a> {
     parent: Option<&'a ProposedDirectory>,
     /// The slot on which the next draft builds.
     head_slot: Slot,
+    /// Whether the acceptors are asked to attest the path.
+    has_claims: bool,
+    /// Whether the next draft goes to them without a Prepare.
+    is_fast: bool,
 }
 
 /// What the caller of a [`WriteCommit`] does next.
@@ -41,21 +46,34 @@ pub(crate) enum Change<'a> {
     },
 }
 
-impl WriteCommit<'_> {
+impl<'a> WriteCommit<'a> {
+    fn new(
+        write: &'a PendingWrite<'a>,
+        commit: Commit<'a>,
+        parent: Option<&'a ProposedDirectory>,
+    ) -> DriveResult<Self> {
+        let (commit, has_claims) = (write.attach_claims(commit)?, write.has_open_claims());
+        Ok(Self { write, commit, parent, head_slot: 0, has_claims, is_fast: false })
+    }
+
     /// Returns the state of the log, or the result once the log has the write.
     pub async fn prepare(&mut self) -> DriveResult<WriteStep> {
         let PendingWrite { namespace, location, .. } = self.write;
         loop {
-            let context = match self.commit.prepare().await.map_err(|error| namespace.convert_consensus_error(error))? {
+            let step = self.commit.prepare().await;
+            self.write.record_attestation(&self.commit);
+            let context = match step.map_err(|error| namespace.convert_consensus_error(error))? {
                 Step::Build(context) => context,
                 Step::Committed(committed) => {
+                    self.write.path_status.claims.record_decision();
                     self.write.confirm_parent_intent(&committed).await?;
                     return Ok(WriteStep::Committed(Box::new(committed)));
                 }
             };
-            match namespace.open_log_state(location.file_key, &location.name, &context) {
+            let path_check = if context.fast_voters.is_some() { Ok(()) } else { self.confirm_claims().await };
+            match path_check.and_then(|()| namespace.open_log_state(location.file_key, &location.name, &context)) {
                 Ok(state) => {
-                    self.head_slot = state.head_slot;
+                    (self.head_slot, self.is_fast) = (state.head_slot, state.fast_voters.is_some());
                     return Ok(WriteStep::Build(Box::new(namespace.check_content(state).await)));
                 }
                 Err(error) => self.propose(Err(error)).await?,
@@ -75,6 +93,8 @@ impl WriteCommit<'_> {
         delivery: impl Future<Output = bool> + Send,
     ) -> DriveResult<()> {
         let draft = match draft {
+            // Each voter attests the path after the previous slot was decided.
+            Ok(draft) if self.is_fast && self.has_claims => Ok(draft),
             Ok(draft) => self.write.check_path(self.head_slot).await.map(|()| draft),
             refusal => refusal,
         };
@@ -90,6 +110,16 @@ impl WriteCommit<'_> {
             .map_err(|error| self.write.namespace.convert_commit_error(error))
     }
 
+    /// Precedes each draft that rests on promises. It may reveal a mark, which the draft must name.
+    async fn confirm_claims(&mut self) -> DriveResult<()> {
+        if self.write.has_open_claims() {
+            self.write.check_claims().await?;
+            self.commit.set_links(Vec::new());
+            self.has_claims = false;
+        }
+        Ok(())
+    }
+
     /// See [`Commit::with_base_version`].
     pub(crate) fn with_base_version(self, base_version: Version) -> Self {
         Self { commit: self.commit.with_base_version(Some(base_version)), ..self }
@@ -101,6 +131,18 @@ impl WriteCommit<'_> {
     }
 }
 
+impl Namespace {
+    /// Deletes the file at `path`.
+    pub async fn delete_file(&self, path: &DrivePath, options: WriteOptions) -> DriveResult<VersionInfo> {
+        self.run_write(path, BaseRule::Required, options, PendingWrite::commit_deletion).await
+    }
+
+    /// Saves the file or directory at `path` with the attributes in `options`.
+    pub async fn set_attributes(&self, path: &DrivePath, options: WriteOptions) -> DriveResult<VersionInfo> {
+        self.run_write(path, BaseRule::OptionalButExists, options, PendingWrite::commit_attributes).await
+    }
+}
+
 impl PendingWrite<'_> {
     /// Begins the commit. Call it only after the client has handed over the last byte.
     pub async fn begin_commit(&self, timeout: Duration, queue_wait: QueueWait) -> DriveResult<WriteCommit<'_>> {
@@ -109,7 +151,7 @@ impl PendingWrite<'_> {
         let commit = commit.map_err(|error| self.namespace.convert_consensus_error(error))?;
         let parent = self.get_unconfirmed_parent();
         let commit = commit.with_base_version(self.get_base_version()).with_parent_intent(parent.is_some());
-        Ok(WriteCommit { write: self, commit, parent, head_slot: 0 })
+        WriteCommit::new(self, commit, parent)
     }
 
     /// Commits the record that `build_draft` derives from the log's state.
@@ -120,7 +162,7 @@ impl PendingWrite<'_> {
     ) -> DriveResult<Committed> {
         let commit = self.namespace.consensus.proposer.begin_commit(request, QueueWait::WhileProgressing).await;
         let commit = commit.map_err(|error| self.namespace.convert_consensus_error(error))?;
-        let mut commit = WriteCommit { write: self, commit, parent: None, head_slot: 0 };
+        let mut commit = WriteCommit::new(self, commit, None)?;
         loop {
             match commit.prepare().await? {
                 WriteStep::Build(state) => commit.propose(build_draft(*state)).await?,

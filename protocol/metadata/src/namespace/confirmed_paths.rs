@@ -10,6 +10,7 @@ use meshdrive_core::entry::Entry;
 use meshdrive_core::environment::MonotonicTime;
 use meshdrive_core::ids::{DirectoryId, FileKey, Slot, Version};
 use meshdrive_core::interface::{Consistency, DriveError, DriveResult};
+use meshdrive_core::link::LinkClaim;
 use meshdrive_core::path::DrivePath;
 use meshdrive_core::record::LogId;
 use serde::{Deserialize, Serialize};
@@ -85,6 +86,8 @@ pub(crate) struct ConfirmedPath {
     pub links: Vec<PathLink>,
     /// A slot of the log at `location` that was decided before that instant, or 0.
     pub known_slot: Slot,
+    /// The claims of the existing directories, if they come from this peer's heads. The instant is then their attestation.
+    pub claims: Option<Vec<LinkClaim>>,
 }
 
 impl ConfirmedPath {
@@ -141,7 +144,7 @@ impl Namespace {
     }
 
     /// Predicts the components of `path` that follow `components`.
-    fn complete_path(
+    pub(crate) fn complete_path(
         &self,
         path: &DrivePath,
         components: Vec<Component>,
@@ -162,7 +165,7 @@ impl Namespace {
         }
         let location = self.locate_child(&directory, name)?;
         let known_slot = known_slots.get(&location.file_key).copied().unwrap_or(0);
-        Ok(ConfirmedPath { location, components, links, known_slot })
+        Ok(ConfirmedPath { location, components, links, known_slot, claims: None })
     }
 
     /// Returns the components of `path` as they all were at one instant. `file_keys` predicts their logs, so that the

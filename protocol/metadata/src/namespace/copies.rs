@@ -30,8 +30,11 @@ impl Namespace {
             Ok(original) => original,
             Err(error) => return self.replay_or_fail(path, operation, &options, error).await,
         };
-        let write = self.begin_write(path, BaseRule::RequiredIfExists, options).await?;
-        write.with_operation(operation).commit_copy(&original).await
+        let (original, operation) = (&original, &operation);
+        self.run_write(path, BaseRule::RequiredIfExists, options, |write| async move {
+            write.with_operation(operation.clone()).commit_copy(original).await
+        })
+        .await
     }
 
     /// Returns the first result of a saved restore of `version` at `path`, and otherwise `error`. That version may have

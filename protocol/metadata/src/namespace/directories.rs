@@ -3,23 +3,28 @@
 use std::pin::pin;
 use std::time::Duration;
 
-use futures::future::{OptionFuture, join, select};
-use meshdrive_consensus::paxos::{Draft, QueueWait};
+use futures::future::{Either, OptionFuture, join, select};
+use meshdrive_consensus::paxos::{Committed, Draft, QueueWait};
 use meshdrive_core::entry::{Entry, EntryKind};
+use meshdrive_core::ids::DirectoryId;
 use meshdrive_core::interface::{Consistency, DriveError, DriveResult, VersionInfo, WriteOptions};
 use meshdrive_core::path::DrivePath;
 use meshdrive_core::record::{LogId, Record, RecordKind};
 use tokio::sync::Mutex;
 
 use crate::gossip::ReadPolicy;
+use crate::namespace::confirmed_paths::predict_directory_id;
 use crate::namespace::errors::build_conflict;
 use crate::namespace::reads::MAX_PAGE_LENGTH;
-use crate::namespace::resolution::{Component, Directory};
+use crate::namespace::resolution::{Component, Directory, Location};
 use crate::namespace::writes::operations::Operation;
-use crate::namespace::{BaseRule, FileVersion, Namespace, PendingWrite, WriteStep};
+use crate::namespace::{BaseRule, FileVersion, LogState, Namespace, PendingWrite, WriteStep};
 
 /// How often the creator of a missing directory checks whether another peer has created it.
 const CREATION_POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// A removal that finds an entry among so many of this peer's heads asks a quorum before it closes the directory.
+const MAX_PREDICTING_HEADS: usize = 64;
 
 /// Locks that the first byte of a name hash selects.
 pub(crate) struct NameLocks(Vec<Mutex<()>>);
@@ -44,8 +49,16 @@ impl Namespace {
             return if options.must_create { Err(DriveError::PreconditionRequired(Box::new(root))) } else { Ok(root) };
         }
         let base_rule = if options.must_create { BaseRule::RequiredIfExists } else { BaseRule::Optional };
-        let write = self.begin_write(path, base_rule, options).await?.with_operation(Operation::CreateDirectory);
-        Ok(self.describe_version(&write.location.parent, &write.commit_directory(Consistency::Latest).await?))
+        self.run_write(path, base_rule, options, |write| async move {
+            let write = write.with_operation(Operation::CreateDirectory);
+            let head = write.look_up_head().await;
+            // The first save in the directory may follow at once.
+            let directory_id =
+                predict_directory_id(write.get_file_key(), head.as_ref().and_then(|head| head.entry.as_ref()));
+            self.request_grants(write.location.ancestors.iter().map(|(log, _)| *log), directory_id);
+            Ok(self.describe_version(&write.location.parent, &write.commit_directory(Consistency::Latest).await?))
+        })
+        .await
     }
 
     /// Resolves the directory at `path` on behalf of a write below it, with one commit after another for the missing components.
@@ -76,36 +89,9 @@ impl Namespace {
 
     /// Removes the empty directory at `path`. If a file is created in it meanwhile, the directory reappears.
     pub async fn remove_directory(&self, path: &DrivePath, options: WriteOptions) -> DriveResult<VersionInfo> {
-        let policy = ReadPolicy::new(Consistency::Latest, options.timeout);
-        let write = self
-            .begin_write(path, BaseRule::OptionalButExists, options)
-            .await?
-            .with_operation(Operation::RemoveDirectory);
-        let is_empty = |directory_id| async move {
-            self.list_entries(directory_id, None, MAX_PAGE_LENGTH, policy).await.map(|page| page.entries.is_empty())
-        };
-        // This peer's head predicts the directory, so that both quorum reads share one round trip.
-        let head = self.heads.get_head(LogId::File(write.get_file_key()));
-        let predicted_id = head.and_then(|head| head.entry.as_ref()?.directory_id);
-        let (version, prediction) =
-            join(self.read_named_version(&write.location, policy), OptionFuture::from(predicted_id.map(is_empty)))
-                .await;
-        let empty_directory = match (version?.and_then(|version| version.get_directory_id()), prediction) {
-            (Some(directory_id), Some(is_empty)) if predicted_id == Some(directory_id) => {
-                is_empty?.then_some(directory_id)
-            }
-            (Some(directory_id), _) => is_empty(directory_id).await?.then_some(directory_id),
-            (None, _) => None,
-        };
-        let committed = write.commit_draft(write.build_request(), |state| {
-            match write.check_existing_base(&state)?.get_directory_id() {
-                None => Err(build_conflict(path, "is a file, not a directory")),
-                directory_id if directory_id != empty_directory => Err(build_conflict(path, "is not empty")),
-                _ => write
-                    .build_write_draft(&state, self.draft_version(&state, EntryKind::Tombstone, &write.location.name)),
-            }
-        });
-        write.acknowledge_commit(&committed.await?).await
+        let commit =
+            |write| PendingWrite::commit_removal(PendingWrite::with_operation(write, Operation::RemoveDirectory));
+        self.run_write(path, BaseRule::OptionalButExists, options, commit).await
     }
 }
 
@@ -115,6 +101,90 @@ pub(crate) fn get_confirmed_directory(record: &Record) -> Option<&Entry> {
 }
 
 impl PendingWrite<'_> {
+    /// Closes the directory, fences it while it checks that it is empty, and commits its tombstone.
+    async fn commit_removal(self) -> DriveResult<VersionInfo> {
+        let (namespace, file_key, timeout) = (self.namespace, self.get_file_key(), self.options.timeout);
+        let (deadline, mut is_closed_first) =
+            (namespace.environment.get_time().saturating_add(timeout), self.looks_removable().await);
+        loop {
+            let closing = if is_closed_first { namespace.close_link(file_key, timeout).await? } else { None };
+            let result = self.attempt_removal(closing.as_ref()).await;
+            closing.iter().for_each(|closing| namespace.reopen_link(file_key, closing.record.slot));
+            if let Some(committed) = result? {
+                return self.acknowledge_commit(&committed).await;
+            }
+            if is_closed_first && namespace.environment.get_time() > deadline {
+                return Err(DriveError::Unavailable("concurrent writes to the directory aborted each attempt".into()));
+            }
+            is_closed_first = true;
+        }
+    }
+
+    /// Returns whether this peer's first heads of the directory predict that its removal succeeds.
+    async fn looks_removable(&self) -> bool {
+        let Some((directory, _)) = self.look_up_head().await.and_then(|head| head.get_link_target()) else {
+            return false;
+        };
+        let heads = self.namespace.heads.list_directory(directory, None, MAX_PREDICTING_HEADS);
+        !self.is_saved && heads.iter().all(|head| head.entry.as_ref().is_none_or(Entry::is_tombstone))
+    }
+
+    /// Returns `None` if the directory is empty, but `closing` is not the head of its log.
+    async fn attempt_removal(&self, closing: Option<&Committed>) -> DriveResult<Option<Committed>> {
+        let (namespace, Location { path, name, .. }) = (self.namespace, &self.location);
+        let closings = Vec::from_iter(closing);
+        let mut fence = pin!(namespace.fence_links(&closings, self.options.timeout));
+        let empty_directory = match select(pin!(self.find_empty_directory()), &mut fence).await {
+            // A refusal needs no fence.
+            Either::Left((Ok(Some(directory)), fence)) => fence.await.map(|()| Some(directory))?,
+            Either::Left((result, _)) => result?,
+            Either::Right((fence, search)) => fence.and(search.await)?,
+        };
+        let mut is_open = empty_directory.is_some() && closing.is_none() && !self.is_saved;
+        if is_open {
+            return Ok(None);
+        }
+        let build_draft = |state: LogState| {
+            is_open = false;
+            match self.check_existing_base(&state)?.get_directory_id() {
+                None => Err(build_conflict(path, "is a file, not a directory")),
+                directory_id if directory_id != empty_directory => Err(build_conflict(path, "is not empty")),
+                _ if closing.is_none_or(|closing| closing.record.slot != state.head_slot) => {
+                    is_open = true;
+                    Err(build_conflict(path, "is not closed"))
+                }
+                _ => self.build_write_draft(&state, namespace.draft_version(&state, EntryKind::Tombstone, name)),
+            }
+        };
+        match self.commit_draft(self.build_request(), build_draft).await {
+            Err(DriveError::PathConflict(_)) if is_open => Ok(None),
+            result => result.map(Some),
+        }
+    }
+
+    /// Returns the directory at this location if a quorum shows that it is empty.
+    async fn find_empty_directory(&self) -> DriveResult<Option<DirectoryId>> {
+        let (namespace, policy) = (self.namespace, ReadPolicy::new(Consistency::Latest, self.options.timeout));
+        let is_empty = |directory_id| async move {
+            namespace
+                .list_entries(directory_id, None, MAX_PAGE_LENGTH, policy)
+                .await
+                .map(|page| page.entries.is_empty())
+        };
+        // This peer's head predicts the directory, so that both quorum reads share one round trip.
+        let head = namespace.heads.get_head(LogId::File(self.get_file_key()));
+        let predicted_id = head.and_then(|head| head.entry.as_ref()?.directory_id);
+        let (version, prediction) =
+            join(namespace.read_named_version(&self.location, policy), OptionFuture::from(predicted_id.map(is_empty)))
+                .await;
+        let Some(directory_id) = version?.and_then(|version| version.get_directory_id()) else { return Ok(None) };
+        let is_empty = match prediction.filter(|_| predicted_id == Some(directory_id)) {
+            Some(result) => result,
+            None => is_empty(directory_id).await,
+        };
+        Ok(is_empty?.then_some(directory_id))
+    }
+
     async fn ensure_directory(&self) -> DriveResult<FileVersion> {
         if let Some(version) = self.find_local_directory().await? {
             return Ok(version);

@@ -1,11 +1,13 @@
 //! Turns operations on paths into reads and commits of file logs. It performs no I/O and handles no file content.
 //!
-//! A save is [`Namespace::begin_write`], which resolves the path at a quorum, then [`PendingWrite::begin_commit`]. Each attempt
+//! A save is [`Namespace::begin_claimed_write`], which resolves the path, then [`PendingWrite::begin_commit`]. Each attempt
 //! checks the client's base against the head and seals the manifest. A read is [`Namespace::find_version`].
 
 mod acknowledgements;
 mod append_batches;
 mod catalog;
+mod claimed_paths;
+mod closings;
 mod commits;
 mod confirmed_paths;
 mod content;
@@ -17,6 +19,7 @@ mod errors;
 mod events;
 mod expiry;
 mod file_sets;
+mod grants;
 mod histories;
 mod lease_breaking;
 mod leases;
@@ -72,6 +75,7 @@ pub struct Namespace {
     directory_proposals: Arc<writes::new_directories::DirectoryProposals>,
     directory_reads: Arc<confirmed_paths::DirectoryReads>,
     move_cache: Arc<moved_retries::MoveCache>,
+    pending_grants: Arc<grants::PendingGrants>,
 }
 
 impl Namespace {
@@ -98,6 +102,7 @@ impl Namespace {
             directory_proposals,
             directory_reads,
             move_cache,
+            pending_grants: Arc::default(),
         });
         namespace.start_settlement();
         orphans::OrphanRecovery::start(namespace.clone());

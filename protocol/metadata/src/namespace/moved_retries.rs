@@ -4,7 +4,8 @@
 //!
 //! - A call with an idempotency key looks for its request ID in each former log of its path. Before that, the log gets a
 //!   *barrier*: a no-op that is decided after the move. All calls share one barrier for each move and log.
-//! - Such a call proposes a record only if it has confirmed its path after the slot before that record was decided.
+//! - Such a call proposes a record only if it has confirmed its path after the slot before that record was decided. The
+//!   attestations of a fast proposal's voters are such a confirmation.
 //!
 //! So an earlier call's record either precedes the barrier and is found, or is never proposed.
 //!
@@ -22,10 +23,12 @@ use meshdrive_core::codec::{hash_value, truncate_hash};
 use meshdrive_core::entry::Entry;
 use meshdrive_core::ids::{DirectoryId, FileKey, RequestId, Slot, Version};
 use meshdrive_core::interface::{DriveError, DriveResult, WriteOptions};
+use meshdrive_core::link::LinkClaim;
 use meshdrive_core::path::DrivePath;
 use meshdrive_core::record::{LogId, Record, RecordKind};
 use parking_lot::Mutex;
 
+use crate::namespace::claimed_paths::PathClaims;
 use crate::namespace::confirmed_paths::{ConfirmedPath, PathLink, build_moved_error, predict_directory_id};
 use crate::namespace::directories::get_confirmed_directory;
 use crate::namespace::reads::MAX_PAGE_LENGTH;
@@ -88,11 +91,17 @@ pub(crate) struct PathStatus {
     confirmed_slot: AtomicU64,
     /// Whether a confirmation has found a move.
     is_moved: AtomicBool,
+    pub claims: PathClaims,
 }
 
 impl PathStatus {
-    pub fn new(confirmed_slot: Slot) -> Self {
-        Self { confirmed_slot: confirmed_slot.into(), is_moved: false.into() }
+    pub fn new(confirmed_slot: Slot, claims: Vec<LinkClaim>) -> Self {
+        Self { confirmed_slot: confirmed_slot.into(), is_moved: false.into(), claims: PathClaims::new(claims) }
+    }
+
+    /// Records that the path was current after `slot` of the write's log was decided.
+    pub fn record_confirmation(&self, slot: Slot) {
+        self.confirmed_slot.fetch_max(slot, Ordering::SeqCst);
     }
 }
 
@@ -269,7 +278,7 @@ impl PendingWrite<'_> {
 
     /// Fails if the slots up to `head_slot`, which are decided, may include a barrier that excludes this call.
     pub(crate) async fn check_path(&self, head_slot: Slot) -> DriveResult<()> {
-        let PathStatus { confirmed_slot, is_moved } = &*self.path_status;
+        let PathStatus { confirmed_slot, is_moved, .. } = &*self.path_status;
         let head = self.namespace.heads.get_head(LogId::File(self.get_file_key()));
         if let Some(head) = head.filter(|head| head.slot > 1 && !head.request_id.0.starts_with(BARRIER_ID_PREFIX)) {
             _ = confirmed_slot.compare_exchange(head.slot - 1, head.slot, Ordering::SeqCst, Ordering::SeqCst);

@@ -1,6 +1,9 @@
 //! Atomic renames of files and directories.
 
+use std::time::Duration;
+
 use async_trait::async_trait;
+use futures::future::join;
 use meshdrive_core::entry::EntryKind;
 use meshdrive_core::ids::DirectoryId;
 use meshdrive_core::interface::{Consistency, DriveError, DriveResult, MoveRequest, VersionInfo, WriteOptions};
@@ -8,7 +11,7 @@ use meshdrive_core::path::DrivePath;
 
 use crate::gossip::{ReadPolicy, Visibility};
 use crate::namespace::commits::Change;
-use crate::namespace::confirmed_paths::build_moved_error;
+use crate::namespace::confirmed_paths::{ConfirmedPath, build_moved_error};
 use crate::namespace::directory_moves::Ancestor;
 use crate::namespace::errors::build_conflict;
 use crate::namespace::replaced_trees::ReplacedDirectory;
@@ -48,9 +51,21 @@ impl Namespace {
         };
         self.check_writer_role(options.timeout).await?;
         let (mut deadline, mut creation) = (None, DirectoryCreation::Awaited);
+        if let Some(paths) = self.claim_move(&from, &to, options.timeout).await
+            && let Ok(Some((source, destination))) =
+                Box::pin(self.begin_move(paths, &source_options, &options, creation)).await
+        {
+            let writes = [source.clone(), destination.clone()];
+            match Box::pin(self.commit_move(source, destination.with_operation(operation.clone()))).await {
+                Err(error) if self.must_relocate(&writes, &error).await? => {}
+                result => return result,
+            }
+        }
         loop {
-            if let Some((source, destination)) =
-                self.locate_move((&from, &source_options), (&to, &options), creation).await?
+            let paths = self.confirm_paths([&from, &to], options.timeout).await?;
+            if self.are_links_simultaneous(&paths[0].links, &paths[1].links, options.timeout).await?
+                && let Some((source, destination)) =
+                    Box::pin(self.begin_move(paths, &source_options, &options, creation)).await?
             {
                 return self.commit_move(source, destination.with_operation(operation)).await;
             }
@@ -62,17 +77,25 @@ impl Namespace {
         }
     }
 
+    /// Returns the paths of a move between existing directories, if it can claim both.
+    async fn claim_move(&self, from: &DrivePath, to: &DrivePath, timeout: Duration) -> Option<[ConfirmedPath; 2]> {
+        let (source, destination) = join(self.claim_path(from, timeout), self.claim_path(to, timeout)).await;
+        let (source, destination) = source.zip(destination)?;
+        // A move within one log has a single record, which claims one path.
+        let has_two_names =
+            source.location.file_key == destination.location.file_key && source.links != destination.links;
+        (source.has_parent() && destination.has_parent() && !has_two_names).then_some([source, destination])
+    }
+
     /// Returns the writes of the source and the destination, or `None` if a directory above them has just changed.
-    async fn locate_move(
+    async fn begin_move(
         &self,
-        (from, source_options): (&DrivePath, &WriteOptions),
-        (to, options): (&DrivePath, &WriteOptions),
+        [source_path, destination_path]: [ConfirmedPath; 2],
+        source_options: &WriteOptions,
+        options: &WriteOptions,
         creation: DirectoryCreation,
     ) -> DriveResult<Option<(PendingWrite<'_>, PendingWrite<'_>)>> {
-        let [source_path, destination_path] = self.confirm_paths([from, to], options.timeout).await?;
-        if !self.are_links_simultaneous(&source_path.links, &destination_path.links, options.timeout).await? {
-            return Ok(None);
-        }
+        let has_one_path = source_path.location.path.fold() == destination_path.location.path.fold();
         let mut saved_location = self.find_earlier_call(&destination_path, options).await?;
         if saved_location.is_none() && source_path.links != destination_path.links {
             let primary = self.begin_write_at(destination_path.location.clone(), BaseRule::Optional, options.clone());
@@ -80,7 +103,7 @@ impl Namespace {
         }
         if let Some(location) = saved_location {
             // A move that changes only the spelling has one log.
-            let source_location = if from.fold() == to.fold() { location.clone() } else { source_path.location };
+            let source_location = if has_one_path { location.clone() } else { source_path.location };
             let source = self.begin_saved_write(source_location, BaseRule::Required, source_options.clone());
             return Ok(Some((source, self.begin_saved_write(location, BaseRule::RequiredIfExists, options.clone()))));
         }

@@ -19,7 +19,7 @@ use crate::namespace::{FileVersion, Namespace};
 const MAX_PREFETCHED_COMPONENTS: usize = 8;
 const MAX_LOCATION_ATTEMPTS: usize = 3;
 /// A prediction that waits for a laptop's servers leaves most of the timeout to the quorum reads.
-const PREDICTION_TIMEOUT_DIVISOR: u32 = 4;
+pub(crate) const PREDICTION_TIMEOUT_DIVISOR: u32 = 4;
 
 /// The log of one name, and the path that led to it.
 #[derive(Clone, Debug)]

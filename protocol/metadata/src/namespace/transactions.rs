@@ -6,12 +6,13 @@
 //! The first attempt builds on this peer's own heads, so with fast commits it takes two round trips. Each commit checks
 //! that its log still has that head. Only later attempts, which read the logs at a quorum, may refuse the write.
 
+use std::borrow::Cow;
 use std::time::Duration;
 
 use async_trait::async_trait;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared, join, join_all, try_join_all};
-use meshdrive_consensus::paxos::{CommitRequest, Committed, Draft, QueueWait, Step};
+use meshdrive_consensus::paxos::{CommitError, CommitRequest, Committed, Draft, QueueWait, Step};
 use meshdrive_core::content::Content;
 use meshdrive_core::entry::{Entry, Transaction};
 use meshdrive_core::ids::{FileKey, RequestId, Signature, TransactionId};
@@ -142,7 +143,10 @@ impl Namespace {
         plan: &mut dyn TransactionPlan,
     ) -> Result<Decision, AttemptError> {
         let mut states = Vec::new();
-        for probe in join_all(writes.iter().map(PendingWrite::probe_log)).await {
+        let (path_check, probes) =
+            join(self.check_all_claims(writes), join_all(writes.iter().map(PendingWrite::probe_log))).await;
+        path_check?;
+        for probe in probes {
             match probe? {
                 Probe::Decided(committed) => return Ok((committed, Vec::new())),
                 Probe::Undecided(state) => states.push(state),
@@ -163,9 +167,14 @@ impl Namespace {
         if states.iter().any(|state| state.key_version != states[0].key_version) {
             return Err(AttemptError::Aborted);
         }
-        let (new_versions, path_check) =
-            join(plan.build_versions(states), writes[0].check_path(states[0].head_slot)).await;
+        let (new_versions, path_check) = join(plan.build_versions(states), self.check_paths(writes, &states[0])).await;
         let new_versions = path_check.and(new_versions)?;
+        let closing = self.close_primary(&writes[0], &states[0]).await?;
+        let mut states = Cow::Borrowed(states);
+        if let Some(closing) = &closing {
+            states.to_mut()[0].head_slot = closing.record.slot;
+        }
+        let states = &*states;
         let id = TransactionId(self.environment.generate_bytes());
         let (mut parts, saved_ns) = (Vec::new(), Some(self.environment.runtime.get_wall_time_ns()));
         for ((write, base), new_version) in writes.iter().zip(states).zip(new_versions) {
@@ -185,10 +194,22 @@ impl Namespace {
         let (intents, completion) = join(intents, plan.complete_primary(&states[0], &mut primary.new_version)).await;
         let intents = intents?;
         completion?;
-        if !plan.confirm_attempt().await? {
+        let closings = Vec::from_iter(closing.iter().chain(intents.iter().filter(|intent| intent.record.is_closing())));
+        let (is_confirmed, fence) =
+            join(plan.confirm_attempt(), self.fence_links(&closings, writes[0].options.timeout)).await;
+        if let Err(error) = fence {
+            // Otherwise the writes below the directories would confirm their paths until a grant opens them.
+            closings
+                .iter()
+                .filter_map(|it| it.record.get_file_key().zip(Some(it.record.slot)))
+                .for_each(|(log, slot)| self.reopen_link(log, slot));
+            return Err(error.into());
+        }
+        if !is_confirmed? {
             return Err(AttemptError::Aborted);
         }
         let committed = primary.commit_primary().await?;
+        writes[0].path_status.claims.record_decision();
         // The servers settle a large transaction. Its no-ops would take this peer's uplink from the reply's confirmations.
         for (part, intent) in secondaries.iter().zip(&intents).filter(|_| intents.len() <= MAX_UNPACED_COUNT) {
             self.settle_intent(part.base.file_key, intent.record.slot, &part.write.options);
@@ -202,6 +223,33 @@ impl Namespace {
                 .push(self.open_version(part.base.file_key, entry.clone())?.with_receipts(part.receipts.clone().await));
         }
         Ok((committed, versions))
+    }
+
+    /// Checks the paths of an attempt whose primary has `state`, unless the acceptors of each part will attest its own.
+    async fn check_paths(&self, writes: &[PendingWrite<'_>], state: &LogState) -> DriveResult<()> {
+        let has_own_path = |write: &&PendingWrite<'_>| write.origin != WriteOrigin::Repetition;
+        if writes.iter().filter(has_own_path).all(PendingWrite::awaits_attestation) {
+            return Ok(());
+        }
+        self.check_all_claims(writes).await?;
+        writes[0].check_path(state.head_slot).await
+    }
+
+    /// Closes the directory in `state`, if there is one. The primary has no intent that would.
+    async fn close_primary(
+        &self,
+        write: &PendingWrite<'_>,
+        state: &LogState,
+    ) -> Result<Option<Committed>, AttemptError> {
+        let Some(directory) = state.current.as_ref().filter(|current| current.get_directory_id().is_some()) else {
+            return Ok(None);
+        };
+        let closing = self.close_link(state.file_key, write.options.timeout).await?;
+        // Any other record after `state` could be a barrier.
+        let follows_state = |closing: &Committed| {
+            closing.record.slot <= state.head_slot + 1 && closing.record.get_version() == directory.entry.version
+        };
+        closing.filter(follows_state).map(Some).ok_or(AttemptError::Aborted)
     }
 
     /// Commits the intents of `parts`. Those of a large transaction follow its content, which they would overtake.
@@ -218,6 +266,7 @@ impl Namespace {
         committed: &Committed,
         own_versions: &[FileVersion],
     ) -> DriveResult<Vec<VersionInfo>> {
+        writes[0].path_status.claims.record_decision();
         let primary = writes[0].find_own_version(committed)?;
         let (repetitions, path_writes): (Vec<_>, Vec<_>) = (writes.iter())
             .filter(|write| !write.get_file_key().is_internal())
@@ -302,13 +351,16 @@ impl Part<'_> {
         let PendingWrite { namespace, location, .. } = self.write;
         let request = CommitRequest { request_id, ..self.write.build_request() };
         let commit = async {
-            let mut commit = namespace.consensus.proposer.begin_commit(request, QueueWait::WhileProgressing).await?;
+            let commit = namespace.consensus.proposer.begin_commit(request, QueueWait::WhileProgressing).await?;
+            let mut commit = self.write.attach_claims(commit).map_err(|error| CommitError::Refused(error.into()))?;
             loop {
                 let context = match commit.prepare().await? {
                     Step::Build(context) => context,
                     Step::Committed(committed) => return Ok(committed),
                 };
-                let mut state = namespace.open_log_state(location.file_key, &location.name, &context);
+                let path_check = self.write.check_proposal(&commit, context.fast_voters.is_some()).await;
+                let mut state =
+                    path_check.and_then(|()| namespace.open_log_state(location.file_key, &location.name, &context));
                 if let Ok(unchecked) = state {
                     state = Ok(namespace.check_content(unchecked).await);
                 }
@@ -321,10 +373,16 @@ impl Part<'_> {
     }
 
     fn seal_entry(&self, state: &LogState, request_id: RequestId) -> Result<Entry, AttemptError> {
+        let is_intent = request_id != self.write.request_id;
         // Content that names voters has been sent to those only.
         let has_other_voters =
             state.fast_voters.as_ref().zip(self.base.fast_voters.as_ref()).is_some_and(|(new, old)| new != old);
-        if (state.head_slot, state.key_version) != (self.base.head_slot, self.base.key_version) || has_other_voters {
+        // The writes below a moved directory add grants to it, which must not abort the move.
+        let has_same_base = state.head_slot == self.base.head_slot
+            || is_intent
+                && state.get_version() == self.base.get_version()
+                && state.current.as_ref().is_some_and(|it| it.get_directory_id().is_some());
+        if !has_same_base || state.key_version != self.base.key_version || has_other_voters {
             return Err(AttemptError::Aborted);
         }
         let entry = self

@@ -160,7 +160,7 @@ impl PendingWrite<'_> {
             self.namespace.read_version(self.get_file_key(), policy).await.ok().flatten()
         };
         let record = self.namespace.heads.get_head(LogId::File(self.get_file_key()));
-        if let Some(record) = record.as_ref().filter(|_| self.options.base_etag.is_some()) {
+        if let Some(record) = record.as_ref().filter(|_| self.has_base() && !self.has_open_claims()) {
             // The commit would do this after the upload, when a move could make it fail. It repeats any failure.
             _ = self.check_path(record.slot).await;
         }

@@ -1,5 +1,7 @@
 //! Acceptors of a file that miss the move of its directory, and then get a write through the old path.
 
+mod stale_claims;
+
 use meshdrive_consensus::paxos::messages::Prepare;
 use meshdrive_consensus::paxos::{CommitRequest, Draft, LeaseClaim};
 use meshdrive_core::ids::{DirectoryId, FileKey, RequestId, ShardId};

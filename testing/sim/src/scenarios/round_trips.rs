@@ -38,22 +38,23 @@ fn assert_files_exist(simulation: &Simulation, cluster: &Arc<Cluster>, paths: &[
 }
 
 #[test]
-fn save_below_missing_directories_takes_one_round_trip_after_the_check_of_its_path() {
+fn save_below_missing_directories_takes_one_round_trip() {
     let simulation = Simulation::new(1);
     let cluster = start_distant_cluster(&simulation);
     let deep_path = "d/".repeat(40) + "f";
     let cases: [(&[&str], f64); 5] = [
         (&["a/f"], 1.0),
         (&["b/c/d/e/f"], 1.0),
-        // The directories of the previous save are not settled yet.
-        (&["b/c/d/e/g/f"], 1.0),
-        (&["c/x/f", "c/x/g", "c/y/f", "c/f"], 1.0),
+        // The directories of the previous save are not settled yet, and get their grants first.
+        (&["b/c/d/e/g/f"], 2.0),
+        // The saves that join the creation of `c` confirm their paths.
+        (&["c/x/f", "c/x/g", "c/y/f", "c/f"], 2.0),
         (&[&deep_path], 2.0),
     ];
     for (paths, expected) in cases {
         assert_eq!(
             count_round_trips(&simulation, &cluster, paths.iter().copied().map(create_file)),
-            expected + 1.0,
+            expected,
             "{paths:?}"
         );
     }
@@ -61,7 +62,7 @@ fn save_below_missing_directories_takes_one_round_trip_after_the_check_of_its_pa
 }
 
 #[test]
-fn save_below_missing_directories_is_visible_within_two_and_a_half_round_trips() {
+fn save_below_missing_directories_is_visible_within_one_and_a_half_round_trips() {
     let simulation = Simulation::new(1);
     let cluster = start_distant_cluster(&simulation);
     let (reader, path) = (cluster.get_services(PeerId(1)).unwrap(), parse_path("a/b/c/f"));
@@ -71,7 +72,7 @@ fn save_below_missing_directories_is_visible_within_two_and_a_half_round_trips()
     let client = create_client(&cluster, LAPTOP);
     let (saved, read_time) = simulation.block_on(join(client.submit_once(create_file("a/b/c/f")), read));
     saved.unwrap();
-    assert!(read_time.unwrap() - start_time < ROUND_TRIP * 5 / 2);
+    assert!(read_time.unwrap() - start_time < ROUND_TRIP * 3 / 2);
 }
 
 #[test]

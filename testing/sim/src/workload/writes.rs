@@ -149,11 +149,9 @@ impl Write {
             (_, Self::Touch(_)) => {
                 let options =
                     WriteOptions { attributes: Attributes { mode: Some(0o600), ..Attributes::default() }, ..options };
-                namespace.begin_write(path, BaseRule::OptionalButExists, options).await?.commit_attributes().await
+                namespace.set_attributes(path, options).await
             }
-            (_, Self::Delete(_)) => {
-                namespace.begin_write(path, BaseRule::Required, options).await?.commit_deletion().await
-            }
+            (_, Self::Delete(_)) => namespace.delete_file(path, options).await,
             (_, Self::Move { source, destination }) => {
                 let (from, from_etag, to_etag) = (source.path.clone(), source.get_etag(), destination.get_etag());
                 let request = MoveRequest { from, to: path.clone(), from_etag, to_etag, ..MoveRequest::default() };

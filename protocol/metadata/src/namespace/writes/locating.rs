@@ -39,38 +39,47 @@ impl Namespace {
         self.locate_write(path, base_rule, options, DirectoryCreation::Awaited, None).await
     }
 
-    /// Like [`Self::begin_write`], but the missing directories may only be proposed, so that the file's commit shares
-    /// their round trip. If that commit fails, the caller passes its error to [`PendingWrite::relocate_after`].
-    pub async fn begin_early_write(
-        &self,
-        path: &DrivePath,
-        base_rule: BaseRule,
-        options: WriteOptions,
-    ) -> DriveResult<PendingWrite<'_>> {
-        self.locate_write(path, base_rule, options, DirectoryCreation::Proposed, None).await
-    }
-
-    /// Like [`Self::begin_write`], for the part of a file set that follows `earlier_parts`. Parts with the same parent
-    /// path get the same directory, also if that is moved during the upload.
+    /// Begins the part of a file set that follows `earlier_parts`. Parts with the same parent path get the same
+    /// directory, also if that is moved during the upload.
+    ///
+    /// With `may_claim`, the caller resolves all parts again after an error that [`Self::must_relocate`] accepts.
     pub async fn begin_part<'a>(
         &'a self,
         earlier_parts: &[PendingWrite<'a>],
         path: &DrivePath,
         base_rule: BaseRule,
         options: WriteOptions,
+        may_claim: bool,
     ) -> DriveResult<PendingWrite<'a>> {
-        let Some(primary) = earlier_parts.first() else { return self.begin_write(path, base_rule, options).await };
+        let creation = DirectoryCreation::Awaited;
+        let Some(primary) = earlier_parts.first() else {
+            return match may_claim {
+                true => self.locate_claimed_write(path, base_rule, options, creation).await,
+                false => self.begin_write(path, base_rule, options).await,
+            };
+        };
         let (parent, name) = split_path(path)?;
         let is_saved = earlier_parts.iter().any(PendingWrite::is_saved);
         let folded_parent = parent.fold();
-        let sibling = earlier_parts.iter().find(|part| part.location.parent.fold() == folded_parent);
-        if let Some(Location { file_key, parent, ancestors, .. }) = sibling.map(|sibling| &sibling.location) {
+        if let Some(sibling) = earlier_parts.iter().find(|part| part.location.parent.fold() == folded_parent) {
+            let Location { file_key, parent, ancestors, .. } = &sibling.location;
             let directory = Directory { id: file_key.directory, path: parent.clone(), ancestors: ancestors.clone() };
             let location = self.locate_child(&directory, name)?;
-            return Ok(PendingWrite { is_saved, ..self.begin_write_at(location, base_rule, options) });
+            let path_status = Arc::new(PathStatus::new(0, sibling.path_status.claims.get_open_links().to_vec()));
+            return Ok(PendingWrite { is_saved, path_status, ..self.begin_write_at(location, base_rule, options) });
         }
         let primary = PendingWrite { is_saved, ..primary.clone() };
-        let write = self.locate_write(path, base_rule, options, DirectoryCreation::Awaited, Some(&primary)).await?;
+        // Claims that are all attested after the last was resolved have held at one instant.
+        if may_claim
+            && earlier_parts.iter().all(PendingWrite::awaits_attestation)
+            && let Some(claimed) = self.claim_path(path, options.timeout).await.filter(ConfirmedPath::has_parent)
+            && let Some(write) =
+                self.begin_resolved_write(claimed, base_rule, &options, creation, Some(&primary)).await?
+        {
+            return Ok(write);
+        }
+        self.check_all_claims(if is_saved { &[] } else { earlier_parts }).await?;
+        let write = self.locate_write(path, base_rule, options, creation, Some(&primary)).await?;
         let earlier_links =
             Vec::from_iter(BTreeSet::from_iter(earlier_parts.iter().flat_map(|part| part.links.clone())));
         match self.are_successive_links_simultaneous(&earlier_links, &write.links, write.options.timeout).await? {
@@ -128,14 +137,7 @@ impl Namespace {
         let mut deadline = None;
         loop {
             let confirmed = self.confirm_path(path, options.timeout).await?;
-            let saved_location = match primary {
-                Some(primary) => primary.is_saved_with(&confirmed).await?.then(|| confirmed.location.clone()),
-                None => self.find_earlier_call(&confirmed, &options).await?,
-            };
-            if let Some(location) = saved_location {
-                return Ok(self.begin_saved_write(location, base_rule, options));
-            }
-            if let Some(write) = self.begin_confirmed_write(confirmed, base_rule, &options, creation).await? {
+            if let Some(write) = self.begin_resolved_write(confirmed, base_rule, &options, creation, primary).await? {
                 return Ok(write);
             }
             let now = self.environment.get_time();
@@ -143,6 +145,25 @@ impl Namespace {
                 return Err(build_moved_error(path));
             }
             creation = DirectoryCreation::InOrder;
+        }
+    }
+
+    /// Like [`Self::begin_confirmed_write`], unless an earlier call has saved the write.
+    pub(crate) async fn begin_resolved_write(
+        &self,
+        path: ConfirmedPath,
+        base_rule: BaseRule,
+        options: &WriteOptions,
+        creation: DirectoryCreation,
+        primary: Option<&PendingWrite<'_>>,
+    ) -> DriveResult<Option<PendingWrite<'_>>> {
+        let saved_location = match primary {
+            Some(primary) => primary.is_saved_with(&path).await?.then(|| path.location.clone()),
+            None => self.find_earlier_call(&path, options).await?,
+        };
+        match saved_location {
+            Some(location) => Ok(Some(self.begin_saved_write(location, base_rule, options.clone()))),
+            None => self.begin_confirmed_write(path, base_rule, options, creation).await,
         }
     }
 
@@ -158,7 +179,7 @@ impl Namespace {
     /// Returns `None` if the missing directories of `path` have not got the predicted IDs. It must then be confirmed again.
     pub(crate) async fn begin_confirmed_write(
         &self,
-        path: ConfirmedPath,
+        mut path: ConfirmedPath,
         base_rule: BaseRule,
         options: &WriteOptions,
         creation: DirectoryCreation,
@@ -178,6 +199,9 @@ impl Namespace {
             (None, _, None) => None,
         };
         let (mut location, mut parent) = (path.location.clone(), None);
+        if path.has_parent() && path.claims.is_none() || !path.has_parent() && missing_error.is_none() {
+            self.request_grants(location.ancestors.iter().map(|(log, _)| *log), location.file_key.directory);
+        }
         if let Some(error) = missing_error {
             path.has_parent_id().then_some(()).ok_or(error)?;
             // A lease or the etag of a deletion outlives the removal of the directory.
@@ -192,21 +216,25 @@ impl Namespace {
         } else if !path.has_parent() {
             let proposal = match creation {
                 DirectoryCreation::InOrder => None,
-                _ => self.propose_directories(&location.parent, options.timeout).await?,
+                _ => self.propose_directories(&path, options.timeout).await?,
             };
             let directory;
             (directory, parent) = match proposal {
                 Some(proposal) => proposal,
+                None if path.claims.is_some() => return Ok(None),
                 None => (self.create_directories_in_order(&location.parent, options.timeout).await?, None),
             };
             location = self.locate_child(&directory, &location.name)?;
+            // The record of the first missing directory has the claims, and the write depends on it.
+            path.claims = None;
         }
         if let Some(parent) = parent.take_if(|_| creation == DirectoryCreation::Awaited)
             && !self.confirm_directory(&parent, &location, options.timeout).await?
         {
             return Ok(None);
         }
-        let (links, path_status) = (path.links, Arc::new(PathStatus::new(path.known_slot)));
+        let (links, path_status) =
+            (path.links, Arc::new(PathStatus::new(path.known_slot, path.claims.unwrap_or_default())));
         let write =
             PendingWrite { parent, links, path_status, ..self.begin_write_at(location, base_rule, options.clone()) };
         Ok((write.get_file_key() == path.location.file_key).then_some(write))
@@ -247,7 +275,22 @@ impl Namespace {
     }
 }
 
-impl PendingWrite<'_> {
+impl<'a> PendingWrite<'a> {
+    /// Resolves the path of this write at a quorum again, as that of the part which follows `earlier_parts`.
+    pub async fn resolve_part_again(&mut self, earlier_parts: &[Self]) -> DriveResult<()> {
+        let (path, options) = (self.get_path(), self.options.clone());
+        let write = self.namespace.begin_part(earlier_parts, path, self.base_rule, options, false).await?;
+        self.move_to(write);
+        Ok(())
+    }
+
+    /// Continues this write where `write`, which has the same options, leads.
+    pub(crate) fn move_to(&mut self, write: Self) {
+        let Self { location, parent, links, path_status, is_saved, .. } = write;
+        (self.location, self.parent, self.links, self.path_status, self.is_saved) =
+            (location, parent, links, path_status, is_saved);
+    }
+
     /// Returns whether a quorum shows that the preconditions of this write hold, and that its path does not exist.
     async fn would_create(&self) -> DriveResult<bool> {
         if matches!(self.base_rule, BaseRule::Required | BaseRule::OptionalButExists) {

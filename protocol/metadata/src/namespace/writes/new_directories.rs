@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry::{Occupied, Vacant};
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -13,13 +14,14 @@ use futures::channel::oneshot;
 use futures::future::Shared;
 use meshdrive_consensus::paxos::{Committed, Draft, QueueWait, Step};
 use meshdrive_core::entry::{Entry, EntryKind};
-use meshdrive_core::ids::{FileKey, Slot};
+use meshdrive_core::ids::{FileKey, Slot, Version};
 use meshdrive_core::interface::{DriveError, DriveResult, WriteOptions};
-use meshdrive_core::path::DrivePath;
 use meshdrive_core::record::{Intent, MAX_INTENT_DEPTH, ParentLink};
 use parking_lot::Mutex;
 
+use crate::namespace::confirmed_paths::ConfirmedPath;
 use crate::namespace::errors::build_conflict;
+use crate::namespace::moved_retries::PathStatus;
 use crate::namespace::resolution::{Component, Directory, Location};
 use crate::namespace::writes::locating::DirectoryCreation;
 use crate::namespace::{BaseRule, Namespace, PendingWrite};
@@ -57,28 +59,40 @@ impl ProposedDirectory {
 }
 
 impl Namespace {
-    /// Resolves the directory at `path`, and proposes each missing component without waiting for a decision.
+    /// Resolves the parent of `path`, and proposes each missing component without waiting for a decision.
     ///
-    /// Returns the directory and its proposal, or `None` if the directories have to be created one by one.
+    /// Returns the directory and its proposal, or `None` if the directories have to be created one by one. With claims,
+    /// `None` means that the path has to be confirmed.
     pub(crate) async fn propose_directories(
         &self,
-        path: &DrivePath,
+        path: &ConfirmedPath,
         timeout: Duration,
     ) -> DriveResult<Option<(Directory, Option<ProposedDirectory>)>> {
-        let (mut directory, mut parent) = (Directory::ROOT, None::<ProposedDirectory>);
-        for name in path.iterate_names() {
+        let claimed_count = path.claims.as_ref().map_or(0, Vec::len);
+        let Some(mut directory) = Directory::find_last(&path.components[..claimed_count]) else { return Ok(None) };
+        let mut parent = None::<ProposedDirectory>;
+        for (index, name) in path.location.parent.iterate_names().enumerate().skip(claimed_count) {
             let location = self.locate_child(&directory, name)?;
             let options = WriteOptions { timeout, ..WriteOptions::default() };
-            let write = PendingWrite { parent, ..self.begin_write_at(location.clone(), BaseRule::Optional, options) };
+            let claims = path.claims.clone().filter(|_| index == claimed_count).unwrap_or_default();
+            let path_status = Arc::new(PathStatus::new(0, claims));
+            let write = PendingWrite {
+                parent,
+                path_status,
+                ..self.begin_write_at(location.clone(), BaseRule::Optional, options)
+            };
             let version = if write.is_in_new_directory() { None } else { write.find_local_directory().await? };
             if let Some(existing) = (Component { location, version }).enter_directory() {
-                if write.parent.is_some_and(|parent| !parent.is_confirmed()) {
+                if path.claims.is_some() || write.parent.is_some_and(|parent| !parent.is_confirmed()) {
                     return Ok(None);
                 }
                 (directory, parent) = (existing, None);
                 continue;
             }
-            let proposal = self.wait_for_result(write.propose_directory(), &write.location, timeout).await?;
+            let claimed_version =
+                path.claims.as_ref().map(|_| path.components.get(index).map_or(0, Component::get_version));
+            let Some(proposal) = write.propose_directory(claimed_version) else { return Ok(None) };
+            let proposal = self.wait_for_result(proposal, &write.location, timeout).await?;
             let Some(proposal) = proposal else { return Ok(None) };
             let is_deepest = proposal.link.depth > MAX_INTENT_DEPTH;
             if is_deepest && !self.confirm_directory(&proposal, &write.location, timeout).await? {
@@ -128,41 +142,51 @@ impl PendingWrite<'_> {
     }
 
     /// Begins or joins the creation of a directory at this write's location.
-    fn propose_directory(&self) -> SharedResult<ProposedDirectory> {
+    ///
+    /// On a claimed path, the directory must follow `claimed_version`. The write then joins no other creation, whose
+    /// attestations may precede its call.
+    fn propose_directory(&self, claimed_version: Option<Version>) -> Option<SharedResult<ProposedDirectory>> {
         let (sender, proposal) = oneshot::channel();
         let proposal = match self.namespace.directory_proposals.0.lock().entry(self.get_file_key()) {
-            Occupied(entry) => return entry.get().clone(),
+            Occupied(entry) => return claimed_version.is_none().then(|| entry.get().clone()),
             Vacant(entry) => entry.insert(proposal.shared()).clone(),
         };
         let (namespace, location, parent) = (self.namespace.clone(), self.location.clone(), self.parent.clone());
         // The task outlasts the timeout of the write that starts it, and so serves the writes that join it.
         let options = WriteOptions { timeout: self.options.timeout.saturating_mul(2), ..WriteOptions::default() };
+        let path_status = self.path_status.clone();
         self.namespace.environment.spawn(async move {
-            let write = PendingWrite { parent, ..namespace.begin_write_at(location, BaseRule::Optional, options) };
+            let write =
+                PendingWrite { parent, path_status, ..namespace.begin_write_at(location, BaseRule::Optional, options) };
             let (confirmer, confirmation) = oneshot::channel();
-            let result = write.commit_proposed_directory(sender, confirmation.shared()).await;
+            let result = write.commit_proposed_directory(claimed_version, sender, confirmation.shared()).await;
             namespace.directory_proposals.0.lock().remove(&write.get_file_key());
             result.and_then(|()| confirmer.send(()).ok());
         });
-        proposal
+        Some(proposal)
     }
 
     /// Seals the directory's entry, gives it to `sender`, and returns `Some` once it has taken effect.
     async fn commit_proposed_directory(
         &self,
+        claimed_version: Option<Version>,
         sender: oneshot::Sender<ProposedDirectory>,
         confirmation: SharedResult<()>,
     ) -> Option<()> {
         let (namespace, location, parent) = (self.namespace, &self.location, self.get_unconfirmed_parent());
         let commit =
             namespace.consensus.proposer.begin_commit(self.build_request(), QueueWait::WhileProgressing).await.ok()?;
-        let mut commit = commit
+        let mut commit = self
+            .attach_claims(commit)
+            .ok()?
             .with_base_version(Some(self.get_local_version()))
             .with_parent_intent(parent.is_some())
             .with_fixed_slot();
         let Step::Build(context) = commit.prepare().await.ok()? else { return None };
         let state = namespace.open_log_state(location.file_key, &location.name, &context).ok()?;
-        state.get_existing().is_none().then_some(())?;
+        (state.get_existing().is_none() && claimed_version.is_none_or(|version| version == state.get_version()))
+            .then_some(())?;
+        self.check_proposal(&commit, state.fast_voters.is_some()).await.ok()?;
         let new_version = namespace.draft_version(&state, EntryKind::Directory, &location.name);
         let entry = namespace.seal_version(&state, &new_version, self.request_id, None).ok()?.entry;
         let entry = Entry { ancestry: self.build_ancestry(), ..entry };
@@ -174,7 +198,7 @@ impl PendingWrite<'_> {
             has_new_id: state.get_retained_directory_id().is_none(),
             confirmation,
         });
-        let (version, receipts) = (entry.version, Vec::new());
+        let (version, directory_id, receipts) = (entry.version, entry.directory_id?, Vec::new());
         let draft = match parent {
             Some(parent) => Draft::Intent { intent: parent.build_intent(entry), receipts },
             None => Draft::Write { entries: vec![entry], receipts },
@@ -185,7 +209,12 @@ impl PendingWrite<'_> {
                 Step::Committed(committed) => break committed,
                 // Intents name the entry with its slot, and must not have an older key than it.
                 Step::Build(next)
-                    if (next.head == context.head, next.roster.key_version) == (true, state.key_version) => {}
+                    if (next.head == context.head, next.roster.key_version) == (true, state.key_version) =>
+                {
+                    self.check_proposal(&commit, next.fast_voters.is_some()).await.ok()?;
+                    // The entry is sealed, and may lack a mark that the confirmation has revealed.
+                    (!self.has_outdated_claim()).then_some(())?;
+                }
                 Step::Build(_) => return None,
             }
         };
@@ -195,6 +224,7 @@ impl PendingWrite<'_> {
             parent.confirmation.clone().await.ok()?;
         }
         namespace.metadata_reader.raise_watermark(location.file_key, version);
+        namespace.request_grants(location.ancestors.iter().map(|(log, _)| *log), directory_id);
         Some(())
     }
 
@@ -213,24 +243,14 @@ impl PendingWrite<'_> {
         build_conflict(&self.location.path, "is below a name that another write has taken")
     }
 
-    /// Returns `error`, with which the commit of this write has ended, unless it may stem from a proposed directory.
-    /// In that case it creates the directories one by one, and the caller commits again. The file key may then differ.
+    /// Returns `error`, with which the commit of this write has ended, unless it may stem from a claimed or a proposed
+    /// directory. In that case it resolves the path again, and the caller commits again. The file key may then differ.
     pub async fn relocate_after(&mut self, error: DriveError) -> DriveResult<()> {
-        if self.parent.is_none() || matches!(error, DriveError::OutcomeUnknown | DriveError::Unavailable(_)) {
-            return Err(error);
-        }
-        self.resolve_again().await
-    }
-
-    /// Waits until the directories of this write, which has not been proposed, exist.
-    pub async fn wait_for_directories(&mut self) -> DriveResult<()> {
-        match self.parent.take() {
-            Some(parent)
-                if !self.namespace.confirm_directory(&parent, &self.location, self.options.timeout).await? =>
-            {
-                self.resolve_again().await
-            }
-            _ => Ok(()),
+        let is_aborted =
+            self.parent.is_some() && !matches!(error, DriveError::OutcomeUnknown | DriveError::Unavailable(_));
+        match is_aborted || self.namespace.must_relocate(std::slice::from_ref(self), &error).await? {
+            true => self.resolve_again().await,
+            false => Err(error),
         }
     }
 
@@ -238,7 +258,7 @@ impl PendingWrite<'_> {
     pub async fn resolve_again(&mut self) -> DriveResult<()> {
         let (namespace, options, creation) = (self.namespace, self.options.clone(), DirectoryCreation::InOrder);
         let write = namespace.locate_write(&self.location.path, self.base_rule, options, creation, None).await?;
-        *self = Self { request_id: self.request_id, operation: self.operation.take(), ..write };
+        self.move_to(write);
         Ok(())
     }
 }

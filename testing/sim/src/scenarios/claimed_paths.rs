@@ -1,0 +1,106 @@
+//! Writes that claim their paths: their round trips, and what stale claims must not do.
+
+use meshdrive_core::interface::Drive;
+
+use super::*;
+use crate::workload::{Target, Write};
+
+const SHARD_COUNT: u16 = 16;
+
+/// Starts a drive with distant sites, in which [`SERVER`] has saved `paths`.
+fn start_drive(simulation: &Simulation, paths: &[&str]) -> Arc<Cluster> {
+    let cluster = start_sized_cluster(simulation, 5, SHARD_COUNT);
+    separate_sites(simulation, &cluster);
+    for path in paths {
+        simulation.block_on(create_client(&cluster, SERVER).submit_once(Write::Append(Target::new(path)))).unwrap();
+    }
+    simulation.run_for(DEFAULT_TIMEOUT);
+    cluster
+}
+
+/// Returns the duration of `call` in whole round trips.
+fn count_round_trips<T>(simulation: &Simulation, call: impl Future<Output = DriveResult<T>>) -> (u32, T) {
+    let start_time = simulation.get_time();
+    let result = simulation.block_on(call).unwrap();
+    ((simulation.get_time() - start_time).div_duration_f64(ROUND_TRIP).round() as u32, result)
+}
+
+#[test]
+fn each_write_of_a_laptop_that_has_never_used_the_directory_takes_as_long_as_in_the_root() {
+    type Plan = fn(Target, Target) -> Write;
+    let cases: [(Plan, u32); 12] = [
+        (|_, _| Write::Replace(Target::new("a/b/c/new")), 1),
+        (|_, _| Write::Replace(Target::new("a/b/c/new/deeper/f")), 1),
+        (|_, _| Write::Append(Target::new("a/b/c/f")), 1),
+        (|_, _| Write::CreateDirectory(Target::new("a/b/c/new")), 1),
+        (|file, _| Write::Replace(file), 1),
+        (|file, _| Write::Patch(0, file), 1),
+        (|file, _| Write::Delete(file), 1),
+        (|file, _| Write::Touch(file), 2),
+        (|source, _| Write::Move { source, destination: Target::new("a/b/c/new") }, 2),
+        (|source, destination| Write::Move { source, destination }, 2),
+        (|file, _| Write::FileSet(vec![file, Target::new("a/b/c/new")]), 2),
+        (|file, other| Write::FileSet(vec![file, other]), 2),
+    ];
+    let counts = cases.map(|(plan_write, _)| {
+        let simulation = Simulation::new(1);
+        let cluster = start_drive(&simulation, &["a/b/c/f", "a/d/g"]);
+        let read_target = |path| simulation.block_on(create_client(&cluster, SERVER).read_target(path));
+        let write = plan_write(read_target("a/b/c/f"), read_target("a/d/g"));
+        let (count, ()) = count_round_trips(&simulation, create_client(&cluster, LAPTOP).submit_once(write));
+        assert_eq!(cluster.checker.take_results().0, None);
+        count
+    });
+    assert_eq!(counts, cases.map(|(_, expected)| expected));
+}
+
+#[test]
+fn each_lease_call_takes_one_round_trip() {
+    let simulation = Simulation::new(1);
+    let cluster = start_drive(&simulation, &["a/b/c/f"]);
+    let (laptop, path) = (cluster.get_services(LAPTOP).unwrap(), parse_path("a/b/c/f"));
+    let acquisition = laptop.acquire_lease(&path, DEFAULT_TIMEOUT, WriteOptions::default());
+    let (acquisition_count, grant) = count_round_trips(&simulation, acquisition);
+    let (renewal_count, _) =
+        count_round_trips(&simulation, laptop.renew_lease(&path, grant.lease_epoch, DEFAULT_TIMEOUT));
+    let (release_count, ()) =
+        count_round_trips(&simulation, laptop.release_lease(&path, grant.lease_epoch, DEFAULT_TIMEOUT));
+    assert_eq!([acquisition_count, renewal_count, release_count], [1; 3]);
+}
+
+#[test]
+fn body_of_several_chunks_takes_one_round_trip() {
+    let simulation = Simulation::new(1);
+    let cluster = start_drive(&simulation, &["a/b/c/f"]);
+    let save = append_body(&cluster, LAPTOP, "a/b/c/new", WriteOptions::default());
+    assert_eq!(count_round_trips(&simulation, save).0, 1);
+}
+
+#[test]
+fn writes_that_follow_the_creation_or_move_of_their_directory_get_their_grants() {
+    let simulation = Simulation::new(1);
+    let cluster = start_drive(&simulation, &["a/b/f"]);
+    let laptop = create_client(&cluster, LAPTOP);
+    let count_write = |write| count_round_trips(&simulation, laptop.submit_once(write)).0;
+    let count_saves = |paths: [&str; 3]| paths.map(|path| count_write(Write::Replace(Target::new(path))));
+    assert_eq!(count_write(Write::CreateDirectory(Target::new("a/b/made"))), 1);
+    assert_eq!(count_saves(["a/b/made/1", "a/b/made/2", "a/b/made/3"]), [1, 1, 1]);
+    assert_eq!(count_saves(["a/b/implied/1", "a/b/implied/2", "a/b/implied/3"]), [1, 1, 1]);
+    assert_eq!(count_saves(["a/x/y/1", "a/x/y/2", "a/x/y/3"]), [1, 2, 1]);
+    let source = simulation.block_on(laptop.read_target("a/b"));
+    assert_eq!(count_write(Write::Move { source, destination: Target::new("a/c") }), 4);
+    assert_eq!(count_saves(["a/c/made/4", "a/c/made/5", "a/c/made/6"]), [2, 1, 1]);
+    assert_eq!(count_write(Write::CreateDirectory(Target::new("a/empty"))), 1);
+    assert_eq!(count_write(Write::RemoveDirectory(Target::new("a/empty"))), 3);
+    assert_eq!(cluster.checker.take_results().0, None);
+}
+
+#[test]
+fn refusal_takes_one_round_trip() {
+    let simulation = Simulation::new(1);
+    let cluster = start_drive(&simulation, &["a/b/c/f"]);
+    let laptop = create_client(&cluster, LAPTOP);
+    let save = laptop.submit_once(Write::Replace(Target::new("a/b/c/f"))).map(Ok);
+    let (count, result) = count_round_trips(&simulation, save);
+    assert!(matches!((count, &result), (1, Err(DriveError::PreconditionRequired(_)))), "{count}: {result:?}");
+}
