@@ -1,8 +1,10 @@
 //! Listing, moving, watching, pinning and choosing a peer.
 
 use anyhow::Result;
+use meshdrive_testbed::wan::LinkClass;
+use meshdrive_testbed::{Fleet, FleetSpec};
 
-use crate::user::{User, assert_contains, launch_drive};
+use crate::user::{BINARY, User, assert_contains, launch_drive};
 
 #[tokio::test]
 async fn names_stay_text_in_the_terminal() -> Result<()> {
@@ -71,6 +73,29 @@ async fn pin_returns_when_the_files_can_be_read_offline() -> Result<()> {
     assert_eq!(ben.run_script("meshdrive cat --consistency offline maps/north").await?, "map\n");
     assert_contains(&ben.retry_script("! meshdrive status").await?, &["NOT ready", "Problem:", "To do:"]);
     assert_eq!(ben.run_script("meshdrive unpin maps >&2; meshdrive pin --json").await?, "");
+    Ok(())
+}
+
+#[tokio::test]
+async fn site_pin_serves_a_laptop_that_has_never_listed_it_while_the_site_is_cut_off() -> Result<()> {
+    let mut spec = FleetSpec::new(3, 6, 2);
+    spec.sites[0].link = LinkClass::Starlink;
+    spec.peers[7].member = spec.peers[0].member.clone();
+    let fleet = Fleet::launch(BINARY, spec).await?;
+    let create_user = |index: usize| User::create(Some(fleet.peers[index].data_directory.clone()));
+    let (crew, admin) = (create_user(6)?, create_user(7)?);
+    admin.run_script("echo map | meshdrive put - maps/north/plan").await?;
+    crew.run_failing_script("meshdrive pin --site site-0 maps", 6).await?;
+    assert_contains(&admin.run_failing_script("meshdrive pin --site moon maps", 4).await?, &["moon"]);
+    assert_eq!(admin.collect_field("meshdrive pin --json --site site-0 maps", "local_bytes").await?, [4, 4]);
+    assert_contains(&admin.run_script("meshdrive pin --site site-0").await?, &["server-0", "server-3", "complete"]);
+    admin.run_script("meshdrive pin --no-wait --site site-0 other; meshdrive unpin --site site-0 other").await?;
+    admin.run_failing_script("meshdrive unpin --site site-0 other", 4).await?;
+
+    [1, 2, 3, 4, 5].into_iter().try_for_each(|index| fleet.peers[index].kill())?;
+    crew.retry_script("! meshdrive status").await?;
+    assert_contains(&crew.retry_script("meshdrive ls maps/north").await?, &["plan"]);
+    assert_eq!(crew.retry_script("meshdrive cat maps/north/plan").await?, "map\n");
     Ok(())
 }
 

@@ -5,8 +5,9 @@ use std::time::Duration;
 use async_trait::async_trait;
 use meshdrive_core::interface::{
     Administration, AuditPage, ChangeOptions, DirectoryPage, DriveResult, DriveSettings, Invitation, InvitationRequest,
-    KeyRotation, MemberInfo, PageRequest, PeerInfo, PurgeReport, RecoveryRequest, RelayAddress, RelayReport,
-    RemovalRequest, Role, SettingsChange, SiteConnectivity, Status, SyncStatus, TicketInfo, UndoneList, WriteOptions,
+    KeyRotation, MemberInfo, PageRequest, PeerInfo, PinAction, PurgeReport, RecoveryRequest, RelayAddress, RelayReport,
+    RemovalRequest, Role, ServerPins, SettingsChange, SiteConnectivity, Status, SyncStatus, TicketInfo, UndoneList,
+    WriteOptions,
 };
 use meshdrive_core::path::DrivePath;
 use reqwest::Method;
@@ -14,8 +15,8 @@ use reqwest::Method;
 use crate::HttpDrive;
 use crate::call::{Call, convert_error};
 use crate::wire::{
-    ConnectivityList, DriveIdentity, EmptyReply, MemberList, PeerList, PurgeRequest, RoleChange, SyncList, TicketList,
-    encode_segment,
+    ConnectivityList, DriveIdentity, EmptyReply, MemberList, PeerList, PurgeRequest, RoleChange, SitePinList,
+    SiteQuery, SyncList, TicketList, encode_segment,
 };
 
 impl Call<'_> {
@@ -53,6 +54,16 @@ impl Administration for HttpDrive {
             None => Call::new(self, Method::DELETE, "/v1/relay"),
         };
         call.with_timeout(timeout).receive_json().await
+    }
+
+    async fn manage_site_pins(&self, site: &str, action: PinAction, timeout: Duration) -> DriveResult<Vec<ServerPins>> {
+        let call = match &action {
+            PinAction::List => Call::new(self, Method::GET, "/v1/site-pins"),
+            PinAction::Add(path) => Call::for_path(self, Method::PUT, "site-pins", path),
+            PinAction::Remove(path) => Call::for_path(self, Method::DELETE, "site-pins", path),
+        };
+        let call = call.with_query(&SiteQuery { site: site.to_owned() }).with_timeout(timeout);
+        Ok(call.receive_json::<SitePinList>().await?.servers)
     }
 
     async fn list_syncs(&self) -> DriveResult<Vec<SyncStatus>> {

@@ -6,8 +6,9 @@ use std::time::Duration;
 use async_trait::async_trait;
 use meshdrive_core::interface::{
     Administration, AuditPage, ChangeOptions, DirectoryPage, DriveResult, DriveSettings, Invitation, InvitationRequest,
-    KeyRotation, MemberInfo, PageRequest, PeerInfo, PurgeReport, RecoveryRequest, RelayAddress, RelayReport,
-    RemovalRequest, Role, SettingsChange, SiteConnectivity, Status, SyncStatus, TicketInfo, UndoneList, WriteOptions,
+    KeyRotation, MemberInfo, PageRequest, PeerInfo, PinAction, PurgeReport, RecoveryRequest, RelayAddress, RelayReport,
+    RemovalRequest, Role, ServerPins, SettingsChange, SiteConnectivity, Status, SyncStatus, TicketInfo, UndoneList,
+    WriteOptions,
 };
 use meshdrive_core::path::DrivePath;
 
@@ -41,6 +42,10 @@ impl Administration for Node {
 
     async fn announce_relay(&self, relay: Option<RelayAddress>, timeout: Duration) -> DriveResult<RelayReport> {
         self.relay_announcer.announce_relay(relay, timeout).await
+    }
+
+    async fn manage_site_pins(&self, site: &str, action: PinAction, timeout: Duration) -> DriveResult<Vec<ServerPins>> {
+        self.call_site_servers(site, action, timeout).await
     }
 
     async fn list_syncs(&self) -> DriveResult<Vec<SyncStatus>> {

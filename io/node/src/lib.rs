@@ -16,6 +16,7 @@ mod relays;
 mod replica_listing;
 mod restarts;
 mod runtime;
+mod site_pins;
 mod status;
 mod storage;
 mod syncs;
@@ -110,6 +111,7 @@ impl Node {
             usage,
             sync_reports: Default::default(),
         });
+        node.serve_site_pins();
         storage::start_maintenance(&node);
         Ok(node)
     }

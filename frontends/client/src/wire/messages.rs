@@ -2,7 +2,7 @@
 
 use meshdrive_core::interface::{
     Attributes, Consistency, Etag, FileId, LeaseHolder, MemberInfo, MoveTracing, PartChange, PeerInfo, PinStatus, Role,
-    SyncStatus, TreeMark, VersionInfo,
+    ServerPins, SyncStatus, TreeMark, VersionInfo,
 };
 use meshdrive_core::path::DrivePath;
 use serde::{Deserialize, Serialize};
@@ -267,4 +267,19 @@ pub struct PurgeRequest {
     #[serde(deserialize_with = "Option::deserialize")]
     #[schema(required)]
     pub version: Option<u64>,
+}
+
+/// Selects the servers of one site.
+#[derive(Debug, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct SiteQuery {
+    /// The site's name.
+    pub site: String,
+}
+
+/// The pins of a site.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct SitePinList {
+    /// One item for each server of the site.
+    pub servers: Vec<ServerPins>,
 }

@@ -58,6 +58,24 @@ impl Query {
 #[async_trait]
 impl Availability for BlockService {
     async fn check_contents(&self, contents: &[(FileKey, Content)], timeout: Duration) -> Vec<bool> {
+        let deadline = self.environment.get_time().saturating_add(timeout);
+        let mut trees = self.find_held_stripes(contents, timeout).await;
+        self.add_site_stripes(&mut trees, self.environment.get_remaining_time(deadline)).await;
+        trees.into_iter().map(|(_, stripes)| stripes == StripeSet::ALL).collect()
+    }
+
+    fn prefetch_recent_content(self: Arc<Self>, file_key: FileKey) {
+        self.start_tree_prefetch(file_key);
+    }
+}
+
+impl BlockService {
+    /// Returns the stripes of each of `contents` that this peer stores or a live server holds.
+    pub(crate) async fn find_held_stripes(
+        &self,
+        contents: &[(FileKey, Content)],
+        timeout: Duration,
+    ) -> Vec<(TreeRoot, StripeSet)> {
         let mut queries = Vec::with_capacity(contents.len());
         for (file_key, content) in contents {
             let mut query = self.build_query(*file_key, content);
@@ -67,15 +85,9 @@ impl Availability for BlockService {
             queries.push(query);
         }
         self.resolve_queries(&mut queries, timeout).await;
-        queries.iter().map(Query::is_resolved).collect()
+        queries.iter().map(|query| (query.tree.1, StripeSet(!query.missing.0))).collect()
     }
 
-    fn prefetch_recent_content(self: Arc<Self>, file_key: FileKey) {
-        self.start_tree_prefetch(file_key);
-    }
-}
-
-impl BlockService {
     pub(crate) async fn handle_confirm(self: Arc<Self>, _sender: PeerId, request: ConfirmRequest) -> ConfirmReply {
         let (mut stripes, mut empty_stripes) = (Vec::new(), Vec::new());
         for (file_key, root) in request.trees.into_iter().take(MAX_REQUEST_ITEMS) {
@@ -214,7 +226,7 @@ impl BlockService {
     }
 
     /// Returns the stripes of `root` whose chunks are all stored here, or none if an index page is missing.
-    async fn find_local_stripes(&self, root: TreeRoot) -> StripeSet {
+    pub(crate) async fn find_local_stripes(&self, root: TreeRoot) -> StripeSet {
         let Ok(objects) = TreeWalk::new(root, None).list_objects(&self.store).await else {
             return StripeSet::default();
         };

@@ -48,11 +48,20 @@ define_request!(ListDeltaRequest, LIST_DELTA, Option<Vec<ObjectId>>, |_| Priorit
 define_request!(FetchRequest, FETCH_OBJECTS, Vec<Bytes>, |request| request.priority);
 define_request!(LocateRequest, LOCATE_OBJECTS, LocateReply, |_| Priority::Control);
 define_request!(ConfirmRequest, CONFIRM_TREES, ConfirmReply, |_| Priority::Control);
+define_request!(FindCopiesRequest, FIND_COPIES, Vec<StripeSet>, |_| Priority::Control);
 define_request!(PushRequest, PUSH_OBJECTS, (), |request| request.priority);
 define_request!(SubscribeRequest, SUBSCRIBE, BootId, |_| Priority::Control);
 define_request!(AnnounceRequest, ANNOUNCE_OBJECTS, (), |_| Priority::Interactive);
 define_request!(SubscriptionRequest, REGISTER_SUBSCRIPTION, (), |_| Priority::Bulk);
 define_request!(ProgressRequest, QUERY_PROGRESS, ProgressReply, |_| Priority::Control);
+
+/// Asks a peer of the sender's site which stripes of each tree it stores, in whatever way.
+#[derive(Serialize, Deserialize)]
+pub struct FindCopiesRequest {
+    pub roots: Vec<TreeRoot>,
+    /// Whether a server adds the stripes of the site's other peers.
+    pub is_site_search: bool,
+}
 
 /// Tells a slow peer from a dead or paused one.
 #[derive(Serialize, Deserialize)]

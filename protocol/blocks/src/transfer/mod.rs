@@ -18,6 +18,7 @@ mod monitor;
 mod policy;
 mod progress;
 mod push;
+mod site_copies;
 mod tree_walk;
 mod uplink_queue;
 mod upload;
@@ -65,6 +66,7 @@ pub struct BlockService {
     pub(crate) liveness: Arc<dyn Liveness>,
     pub(crate) activity: ActivityTable,
     pub(crate) confirmations: ConfirmationCache,
+    pub(crate) site_copies: site_copies::SiteCopies,
     pub(crate) downloads: DownloadState,
     pub(crate) holder: HolderState,
     pub(crate) push_subscriptions: PushSubscriptions,
@@ -100,6 +102,7 @@ impl BlockService {
             roster,
             activity: ActivityTable::default(),
             confirmations: ConfirmationCache::default(),
+            site_copies: Default::default(),
             downloads: DownloadState::default(),
             holder: HolderState::default(),
             push_subscriptions: PushSubscriptions::default(),
@@ -127,6 +130,7 @@ impl BlockService {
         environment.serve(&block_service, Self::handle_list_delta);
         environment.serve(&block_service, Self::handle_locate);
         environment.serve(&block_service, Self::handle_confirm);
+        environment.serve(&block_service, Self::handle_find_copies);
         environment.serve(&block_service, Self::handle_push);
         environment.serve(&block_service, Self::handle_subscription);
         environment.serve(&block_service, Self::handle_subscribe);

@@ -174,3 +174,21 @@ fn read_after_a_prefetch_needs_no_further_round_trip_and_no_second_copy() {
     cluster.run_for(Duration::from_secs(1));
     assert_copies(cluster.count_wan_bytes(0, "received"), SMALL_LENGTH, 1.05);
 }
+
+#[test]
+fn copy_on_any_peer_of_a_cut_off_site_serves_its_other_peers() {
+    let (servers, reader, neighbor) = ([0, 1, 2].map(PeerId), PeerId(3), PeerId(4));
+    for (source, length) in [(servers[0], SMALL_LENGTH), (servers[2], LARGE_LENGTH), (neighbor, LARGE_LENGTH)] {
+        let mut cluster = Cluster::start_with(4, 3, 2, make_first_site_slow);
+        let [file, remote_file] = [length; 2].map(|length| cluster.save_file(PeerId(8), None, length));
+        cluster.run(cluster.get_peer(source).read_file(&file)).unwrap();
+        (0..5).map(PeerId).filter(|&peer| peer != source).for_each(|peer| cluster.wipe_peer(peer));
+        (5..20).for_each(|peer| cluster.remove_peer(PeerId(peer)));
+
+        let reader = cluster.get_peer(reader);
+        assert!(cluster.run(reader.is_available(&file)) && !cluster.run(reader.is_available(&remote_file)));
+        cluster.run(reader.read_file(&file)).unwrap();
+        let located = cluster.run(reader.block_service.locate_content(FILE_KEY, &file.content, TIMEOUT));
+        assert_eq!(located.holders, file.content.holders, "a copy counts as a replica");
+    }
+}

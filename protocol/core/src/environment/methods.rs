@@ -127,6 +127,7 @@ declare_methods! {
     608 ANNOUNCE_OBJECTS: WritersAndServers,
     609 REGISTER_SUBSCRIPTION: Members,
     610 QUERY_PROGRESS: Members,
+    611 FIND_COPIES: Members,
     615 FETCH_RECENT_TREE: Members,
     620 SEND_FRAGMENT: WritersAndServers,
     621 RENEW_UPLOAD: WritersAndServers,
@@ -165,6 +166,7 @@ declare_methods! {
     1011 GET_USAGE_TOTALS: Members,
     1012 LIST_USAGE_REPORTS: Members,
     1013 ANNOUNCE_RELAY: Members,
+    1019 MANAGE_PINS: Writers,
 }
 
 const _: () = {

@@ -7,8 +7,9 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::interface::{
-    AuditPage, DirectoryPage, DriveError, DriveResult, DriveSettings, PageRequest, PurgeReport, RelayAddress,
-    RelayReport, SettingsChange, SiteConnectivity, SyncStatus, TicketInfo, UndoneList, WriteOptions,
+    AuditPage, DirectoryPage, DriveError, DriveResult, DriveSettings, PageRequest, PinAction, PurgeReport,
+    RelayAddress, RelayReport, ServerPins, SettingsChange, SiteConnectivity, SyncStatus, TicketInfo, UndoneList,
+    WriteOptions,
 };
 use crate::path::DrivePath;
 pub use crate::roster::{LinkClass, PeerKind, Role};
@@ -30,6 +31,8 @@ pub trait Administration: Send + Sync {
     async fn check_network(&self) -> DriveResult<Vec<SiteConnectivity>>;
     /// Sets or clears the relay of this peer and of the servers of its site. It needs no quorum.
     async fn announce_relay(&self, relay: Option<RelayAddress>, timeout: Duration) -> DriveResult<RelayReport>;
+    /// Applies `action` on each server of `site`, and returns their pins. It needs an admin, and no quorum.
+    async fn manage_site_pins(&self, site: &str, action: PinAction, timeout: Duration) -> DriveResult<Vec<ServerPins>>;
     /// Returns the last report of each synchronized directory that uses this peer.
     async fn list_syncs(&self) -> DriveResult<Vec<SyncStatus>>;
     /// Replaces the report with the ID of `status`.

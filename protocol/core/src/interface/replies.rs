@@ -197,6 +197,29 @@ pub struct PinStatus {
     pub problem: Option<Problem>,
 }
 
+/// What a call does with the pins of a site's servers.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PinAction {
+    /// Changes nothing.
+    List,
+    /// Pins the path.
+    Add(DrivePath),
+    /// Ends the pin of the path, if there is one.
+    Remove(DrivePath),
+}
+
+/// The pins of one server of a site.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ServerPins {
+    /// The server's name.
+    pub server: String,
+    /// Its pins after the call, or none with `error`.
+    pub pins: Vec<PinStatus>,
+    /// Why the server has not confirmed the call.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub error: Option<String>,
+}
+
 /// The space of the whole drive, in bytes of content. The servers store 3 times as much.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct DriveSpace {

@@ -63,6 +63,8 @@ pub(crate) fn list_routes() -> Vec<UtoipaMethodRouter<Backend>> {
         routes!(leases::get_lease, leases::acquire_lease, leases::renew_lease, leases::release_lease),
         routes!(pins::list_pins),
         routes!(pins::add_pin, pins::remove_pin),
+        routes!(pins::list_site_pins),
+        routes!(pins::add_site_pin, pins::remove_site_pin),
         routes!(syncs::list_syncs, syncs::report_sync),
         routes!(events::subscribe_events),
         routes!(administration::get_status),

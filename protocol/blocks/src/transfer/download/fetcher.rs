@@ -23,6 +23,7 @@ use crate::transfer::messages::{LocateRequest, Ticket};
 use crate::transfer::monitor::Tolerance;
 use crate::transfer::policy::sources::{Origin, SourceSelector};
 use crate::transfer::policy::tracker::{MAX_ANCESTORS, Pattern, Scope};
+use crate::transfer::site_copies::SITE_SEARCH_TIMEOUT;
 
 /// The pauses after every source has failed.
 const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(20), Duration::from_millis(500));
@@ -179,6 +180,10 @@ impl Fetcher {
         {
             let stripes = objects.iter().fold(0, |stripes, object| stripes | 1 << StripeSet::get_stripe(object.id));
             self.block_service.search_holders(self.origin.file_key, root, StripeSet(stripes)).await;
+            let held = self.block_service.list_confirmed_holders(self.origin.file_key, root).into_iter();
+            let held = held.filter(|holder| self.block_service.liveness.is_live(holder.peer));
+            let known = held.fold(!stripes, |known, holder| known | holder.stripes.0);
+            self.block_service.add_site_stripes(&mut [(root, StripeSet(known))], SITE_SEARCH_TIMEOUT).await;
             self.request_objects(&objects, ticket, &[]).await?;
         }
         Ok(())
@@ -290,6 +295,9 @@ impl Fetcher {
                     sources.extend(selector.find_substitute().map(Source::Holder));
                 }
                 let holders = selector.list_holders(id, self.is_page, self.pattern);
+                let copies = self.origin.root.map(|root| self.block_service.list_site_copies(root, id, self.is_page));
+                let is_responsive = |peer: &PeerId| !self.block_service.is_suspect(*peer, self.tolerance);
+                sources.extend(copies.into_iter().flatten().filter(is_responsive).map(Source::Holder));
                 if (self.pattern == Pattern::Forest || self.is_small_read)
                     && !holders.first().is_some_and(|&peer| selector.topology.is_local(peer))
                 {

@@ -10,7 +10,7 @@ use futures::StreamExt;
 use futures::future::ready;
 use futures::stream::FuturesUnordered;
 use hashlink::LruCache;
-use meshdrive_core::content::{Availability, Content, ContentSource, StripeSet, TreeRoot};
+use meshdrive_core::content::{Content, ContentSource, StripeSet, TreeRoot};
 use meshdrive_core::content_tree::ContentError;
 use meshdrive_core::environment::{Table, WriteBatch, wait_until};
 use meshdrive_core::ids::{FileKey, ObjectId, PeerId};
@@ -131,7 +131,7 @@ impl BlockService {
             return Ok(ids);
         }
         let tree = [(file_key, Content { root, holders: content.list_tree_holders() })];
-        let is_complete = self.check_contents(&tree, FETCH_TIMEOUT).await[0];
+        let is_complete = self.find_held_stripes(&tree, FETCH_TIMEOUT).await[0].1 == StripeSet::ALL;
         is_complete
             .then(Vec::new)
             .ok_or_else(|| ContentError::Unavailable(format!("no peer has the new objects of tree {}", root.id)))
