@@ -11,6 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use event_listener::Event;
+use futures::future::join_all;
 use meshdrive_core::codec::{hash_value, truncate_hash};
 use meshdrive_core::environment::{Environment, MonotonicTime};
 use meshdrive_core::ids::{BootId, PeerId};
@@ -184,7 +185,7 @@ impl ServerLiveness {
     async fn send_heartbeats(self: Arc<Self>) {
         for round_index in 0.. {
             for server in self.begin_round(round_index) {
-                self.environment.spawn(self.clone().send_heartbeat(server));
+                self.environment.spawn(self.clone().poll_server(server));
             }
             self.environment.sleep(HEARTBEAT_INTERVAL).await;
         }
@@ -209,12 +210,25 @@ impl ServerLiveness {
         let mut targets = BTreeSet::from_iter(topology.home_servers.iter().copied());
         let mut monitor_count = 0;
         for (rank, &server) in topology.monitor_ranking.iter().filter(|&&server| server != own_id).enumerate() {
-            let is_contact = state.contacts.contains_key(&server);
-            let is_due = round_index == 0 || (round_index + rank).is_multiple_of(SILENT_SERVER_PERIOD);
-            if is_contact || rank < EAGER_RANK_COUNT || is_due {
+            let contact = state.contacts.get(&server);
+            let is_due = match contact {
+                // A slow site's link may be metered. Its monitors take turns, so one of them still answers in each round.
+                Some(contact) => {
+                    topology.is_home_well_connected
+                        || round_index % MONITOR_COUNT == monitor_count
+                        || contact.report.is_empty()
+                        || contact.report_age as usize > MONITOR_COUNT
+                }
+                None => {
+                    rank < EAGER_RANK_COUNT
+                        || round_index == 0
+                        || (round_index + rank).is_multiple_of(SILENT_SERVER_PERIOD)
+                }
+            };
+            if is_due {
                 targets.insert(server);
             }
-            monitor_count += usize::from(is_contact);
+            monitor_count += usize::from(contact.is_some());
             if monitor_count == MONITOR_COUNT {
                 break;
             }
@@ -222,17 +236,29 @@ impl ServerLiveness {
         targets
     }
 
-    async fn send_heartbeat(self: Arc<Self>, server: PeerId) {
+    /// Sends a heartbeat to `server`. If its report has changed, the monitors that have had no turn get one too.
+    async fn poll_server(self: Arc<Self>, server: PeerId) {
+        if self.send_heartbeat(server).await && !self.get_topology().is_home_well_connected {
+            let has_old_report =
+                |(_, contact): &(&PeerId, &Contact)| contact.report_age > 0 && !contact.report.is_empty();
+            let monitors = Vec::from_iter(self.state.lock().contacts.iter().filter(has_old_report).map(|(&id, _)| id));
+            join_all(monitors.into_iter().map(|monitor| self.send_heartbeat(monitor))).await;
+        }
+    }
+
+    /// Returns whether the report of `server` has changed.
+    async fn send_heartbeat(&self, server: PeerId) -> bool {
         let contacts_digest = match self.state.lock().contacts.get(&server) {
             Some(contact) => compute_digest(&contact.report),
             None => compute_digest(&LiveServers::new()),
         };
         let heartbeat = Heartbeat { boot_id: self.environment.boot_id, contacts_digest };
         let timeout = (HEARTBEAT_INTERVAL + self.estimate_round_trip(server)) * MAX_SILENT_ROUNDS;
-        if let Ok(reply) = self.environment.call(server, &heartbeat, timeout).await {
-            self.record_contact(server, reply.boot_id, reply.contacts);
-            self.state.lock().contacts.entry(server).and_modify(|contact| contact.report_age = 0);
-        }
+        let Ok(reply) = self.environment.call(server, &heartbeat, timeout).await else { return false };
+        let has_changed = reply.contacts.is_some();
+        self.record_contact(server, reply.boot_id, reply.contacts);
+        self.state.lock().contacts.entry(server).and_modify(|contact| contact.report_age = 0);
+        has_changed
     }
 }
 

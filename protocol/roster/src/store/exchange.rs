@@ -36,7 +36,8 @@ pub(super) const FETCH_TIMEOUT: Duration = Duration::from_secs(10);
 const HEDGE_DELAY: Duration = Duration::from_millis(50);
 /// The mean time between a server's checks, and between a laptop's checks after a failed one.
 const SHORT_CHECK_INTERVAL: Duration = Duration::from_secs(2);
-/// The mean time between a laptop's checks. It is longer to keep idle laptops cheap.
+/// The mean time between the checks of a laptop, and of a server whose link may be metered. Gossip compares a server's
+/// roster too.
 const LONG_CHECK_INTERVAL: Duration = Duration::from_secs(15);
 
 #[derive(Default)]
@@ -245,8 +246,8 @@ impl RosterStore {
             };
             // Failed checks alternate between the sites, because no gateway relays for a laptop that it does not know.
             preferred_site = laptop_site.filter(|_| !has_failed || preferred_site.is_none());
-            let interval =
-                if laptop_site.is_some() && !has_failed { LONG_CHECK_INTERVAL } else { SHORT_CHECK_INTERVAL };
+            let limits_traffic = laptop_site.is_some() || !self.get_topology().is_well_connected(environment.peer_id);
+            let interval = if limits_traffic && !has_failed { LONG_CHECK_INTERVAL } else { SHORT_CHECK_INTERVAL };
             environment.sleep(environment.generate_jitter(interval)).await;
         }
     }

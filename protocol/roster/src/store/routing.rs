@@ -36,11 +36,16 @@ pub fn list_dependents(topology: &Topology) -> Vec<PeerId> {
 }
 
 /// Returns another server, chosen by `salt`: one at `preferred_site` if there is any.
+///
+/// Otherwise a well-connected peer prefers a well-connected server, since the others' links may be metered.
 pub fn select_partner(topology: &Topology, preferred_site: Option<SiteId>, salt: u64) -> Option<PeerId> {
     let others = topology.roster.iterate_servers().filter(|server| server.id != topology.local_peer);
     let (preferred, remaining): (Vec<&Peer>, Vec<&Peer>) =
         others.partition(|server| Some(server.site) == preferred_site);
-    select_one(&preferred, salt).or(select_one(&remaining, salt)).map(|server| server.id)
+    let are_well_connected =
+        |server: &&Peer| [topology.local_peer, server.id].iter().all(|&it| topology.is_well_connected(it));
+    let well_connected = Vec::from_iter(remaining.iter().copied().filter(are_well_connected));
+    [preferred, well_connected, remaining].iter().find_map(|servers| select_one(servers, salt)).map(|server| server.id)
 }
 
 fn select_one<T: Copy>(values: &[T], salt: u64) -> Option<T> {
