@@ -11,6 +11,7 @@ mod resaving;
 mod saving;
 mod task;
 
+use std::ops::Bound;
 use std::sync::Arc;
 
 use meshdrive_blocks::repair::Repair;
@@ -19,9 +20,10 @@ use meshdrive_consensus::heads::HeadStore;
 use meshdrive_consensus::membership::Membership;
 use meshdrive_consensus::paxos::Consensus;
 use meshdrive_core::content::Availability;
+use meshdrive_core::entry::Entry;
 use meshdrive_core::environment::Environment;
 use meshdrive_core::liveness::Liveness;
-use meshdrive_metadata::gossip::{MetadataReader, ServerLiveness};
+use meshdrive_metadata::gossip::{Eviction, MetadataReader, ServerLiveness};
 use meshdrive_metadata::namespace::{Catalog, Namespace};
 use meshdrive_roster::RosterStore;
 use meshdrive_store::ChunkStore;
@@ -52,6 +54,16 @@ pub struct Services {
     pub resaver: Arc<Resaver>,
 }
 
+/// A laptop evicts heads once it has more than one for this many bytes of its cache quota. Each takes about 1.4 KB.
+const CACHE_BYTES_PER_HEAD: u64 = 100_000;
+
+/// An undone save is compared with the head of its log until it is saved again.
+fn needs_eviction(environment: &Environment, roster: &RosterStore, heads: &HeadStore, store: &ChunkStore) -> bool {
+    !roster.get_topology().is_server(environment.peer_id)
+        && heads.get_fingerprint().head_count > store.get_cache_quota() / CACHE_BYTES_PER_HEAD
+        && environment.database.scan(UNDONE_SAVES, Bound::Unbounded, Bound::Unbounded, 1).is_empty()
+}
+
 impl Services {
     /// Starts every service. The visibility filter asks the result of `wrap_availability` whether content can be
     /// fetched.
@@ -71,6 +83,10 @@ impl Services {
             (!servers.is_live(server) || servers.is_suspect(server)).then(|| servers.get_downtime(server))
         };
         let consensus = Consensus::start(environment.clone(), roster.clone(), heads.clone(), holder, find_downtime);
+        let is_local = |entry: &Entry| entry.content.as_ref().is_some_and(|content| store.contains(content.root.id));
+        let eviction = needs_eviction(&environment, &roster, &heads, &store).then(|| {
+            Eviction::begin(&environment, &heads, Pins::list_pinned_directories(&environment.database), &is_local)
+        });
         let metadata_reader = MetadataReader::start(
             environment.clone(),
             roster.clone(),
@@ -79,6 +95,7 @@ impl Services {
             liveness.clone(),
             wrap_availability(block_service.clone()),
         );
+        eviction.into_iter().for_each(|eviction| eviction.finish(&metadata_reader, &is_local));
         let repair = Repair::start(
             environment.clone(),
             roster.clone(),

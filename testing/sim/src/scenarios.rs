@@ -7,6 +7,7 @@ mod cold_start;
 mod content;
 mod contention;
 mod events;
+mod eviction;
 mod expiry;
 mod fast_commits;
 mod fences;

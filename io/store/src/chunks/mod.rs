@@ -258,6 +258,11 @@ impl ChunkStore {
         Ok(())
     }
 
+    /// Returns [`ChunkStoreOptions::cache_quota`].
+    pub fn get_cache_quota(&self) -> u64 {
+        self.cache_quota
+    }
+
     fn choose_cache_class(&self, unwritten_bytes: u64) -> WriteClass {
         if unwritten_bytes < MIN_OVERFLOW_BACKLOG_BYTES || self.cache_quota < MIN_OVERFLOW_QUOTA {
             return WriteClass::Cache;

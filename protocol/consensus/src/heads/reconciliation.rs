@@ -26,6 +26,13 @@ const MAX_REQUEST_LENGTH: usize = 256;
 const MAX_LISTED_HEADS: u64 = 64;
 /// Requests of one pull in flight. Each runs in its own task, so certificates are verified in parallel.
 const MAX_CONCURRENT_STEPS: usize = 4;
+/// The heads that all pulls of this peer request at once, about 0.9 MB. A catch-up pulls every shard, and on a slow link
+/// more requests would all time out, and be sent again.
+pub(super) const FETCH_WINDOW_LENGTH: usize = 4 * MAX_REQUEST_LENGTH;
+/// A request for at most this many heads does not wait for the window.
+const MAX_SHORT_REQUEST_LENGTH: usize = 8;
+/// The shortest timeout of any other. A link of 0.25 Mbit/s carries the window in this time.
+const WINDOW_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Which of the source's heads a pull takes.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -191,6 +198,11 @@ impl HeadStore {
         self.pull_heads(source, pulls.collect(), timeout).await
     }
 
+    /// Returns whether pulls wait for the window, so that a further one would only compare the same heads again.
+    pub fn has_pull_backlog(&self) -> bool {
+        self.fetch_window.available_permits() == 0
+    }
+
     /// Like [`Self::pull_shards`], with the given rule for each shard.
     pub(crate) async fn pull_heads(
         self: &Arc<Self>,
@@ -329,6 +341,11 @@ impl Transfer {
     }
 
     async fn fetch_page(&self, source: PeerId, mut logs: Vec<(LogId, HeadId)>) -> Result<FetchOutcome, HeadError> {
+        let (mut permit, mut timeout) = (None, self.timeout);
+        if logs.len() > MAX_SHORT_REQUEST_LENGTH {
+            permit = self.store.fetch_window.acquire_many(logs.len().min(FETCH_WINDOW_LENGTH) as u32).await.ok();
+            timeout = timeout.max(WINDOW_TIMEOUT);
+        }
         // A push or a concurrent pull may have delivered some of them since the comparison.
         logs.retain(|&head| self.is_needed(head));
         if logs.is_empty() {
@@ -336,7 +353,8 @@ impl Transfer {
         }
         let epochs = self.list_source_epochs(logs.iter().map(|&(log, _)| self.get_shard(log)));
         let request = FetchHeads(logs.iter().map(|&(log, _)| log).collect(), epochs);
-        let heads = self.store.environment.call(source, &request, self.timeout).await?;
+        let heads = self.store.environment.call(source, &request, timeout).await?;
+        drop(permit);
         if !(1..=logs.len()).contains(&heads.len()) {
             return Err(HeadError::InvalidReply(source));
         }

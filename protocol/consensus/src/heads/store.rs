@@ -14,12 +14,13 @@ use meshdrive_core::ids::{DirectoryId, FileKey, NameHash, PeerId, ShardId, Slot}
 use meshdrive_core::record::{Intent, LogId, Record};
 use meshdrive_roster::RosterStore;
 use parking_lot::{Mutex, RwLock};
-use tokio::sync::Mutex as AsyncMutex;
+use tokio::sync::{Mutex as AsyncMutex, Semaphore};
 
 use crate::heads::change_queue::ChangeQueue;
 use crate::heads::epochs::{StateEpoch, load_state_epochs};
 use crate::heads::index::{Fingerprint, HeadId, LogRange, STORED_INDEX};
 use crate::heads::provenance::is_credible;
+use crate::heads::reconciliation::FETCH_WINDOW_LENGTH;
 use crate::heads::undone::RewindHook;
 use crate::heads::{HeadError, UndoHook, UndoObserver, Voucher};
 
@@ -91,6 +92,8 @@ pub struct HeadStore {
     /// Notified when a shard enters an epoch, and when it is verified.
     pub(super) epoch_changes: Event,
     pub(super) change_queue: ChangeQueue,
+    /// Has a permit for each head that pulls may still request.
+    pub(super) fetch_window: Semaphore,
 }
 
 impl HeadStore {
@@ -103,6 +106,7 @@ impl HeadStore {
         let current_roster = roster.get_roster();
         let shard_fingerprints = current_roster.iterate_file_shards().map(load_fingerprint).collect();
         let store = Arc::new(Self {
+            fetch_window: Semaphore::new(FETCH_WINDOW_LENGTH),
             change_queue: ChangeQueue::load(&*environment.database),
             state_epochs: load_state_epochs(&environment, &roster),
             environment,
@@ -272,6 +276,17 @@ impl HeadStore {
         Ok(true)
     }
 
+    /// Deletes a laptop's head of `log` together with `batch`, unless it may be undone. Returns whether it did.
+    pub fn evict_head(&self, log: LogId, batch: WriteBatch) -> bool {
+        let shard = self.roster.get_roster().get_log_shard(log);
+        let mut fingerprint = self.shard_fingerprints[usize::from(shard.0)].lock();
+        let Some(old_head) = self.get_head(log).filter(|_| self.is_verified(shard)) else { return false };
+        let ids = (self.get_head_id(log), HeadId::default());
+        let write = HeadWrite { log, old_head: Some(&old_head), previous_head: None, head: None, ids };
+        self.write_head(&write, &mut fingerprint, batch);
+        true
+    }
+
     /// Writes `write` together with `batch`. `fingerprint` is the locked one of the log's shard.
     pub(super) fn write_head(&self, write: &HeadWrite, fingerprint: &mut Fingerprint, mut batch: WriteBatch) {
         let HeadWrite { log, old_head, previous_head, head, ids } = *write;
@@ -353,6 +368,14 @@ impl HeadStore {
         let after_key = after_key.as_ref().map(|key| &key[..]);
         let rows = self.environment.database.scan_prefix(FILE_HEADS, &directory.0, after_key, limit);
         rows.into_iter().map(|(_, head)| head).collect()
+    }
+
+    /// Returns the first directory after `after` in which a log has a head.
+    pub fn find_next_directory(&self, after: Option<DirectoryId>) -> Option<DirectoryId> {
+        let last_key = after.map(|directory| FileKey { directory, name_hash: NameHash([u8::MAX; _]) }.to_bytes());
+        let last_key = last_key.as_ref().map(|key| &key[..]);
+        let rows = self.environment.database.scan_prefix::<CertifiedRecord>(FILE_HEADS, &[], last_key, 1);
+        Some(rows.first()?.1.get_file_key()?.directory)
     }
 
     /// Returns the logs whose head has `directory` as the ID of its entry or of its intent's entry.

@@ -18,7 +18,7 @@ use crate::pins::previous_trees::iterate_previous_roots;
 use crate::resaving::{iterate_undone_roots, list_stored_objects};
 
 /// Maps a pin's path hash and a file key to a [`PinnedFile`].
-const PINNED_FILES: Table = Table(101);
+pub(super) const PINNED_FILES: Table = Table(101);
 /// Has one row from the end of a sweep until the next change, so that a start need not sweep.
 const SWEPT_MARKER: Table = Table(104);
 /// Lets one sweep serve many replaced versions.

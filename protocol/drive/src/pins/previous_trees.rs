@@ -17,6 +17,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::pins::Pins;
+use crate::pins::pinned_trees::{PINNED_FILES, PinnedFile};
 
 /// Maps a pin's path hash and a link to a [`PinnedDirectory`].
 const PINNED_DIRECTORIES: Table = Table(102);
@@ -108,6 +109,14 @@ impl Pins {
 
     pub(super) fn iterate_directories(&self, pin: PathHash, prefix: &[u8]) -> impl Iterator<Item = PinnedDirectory> {
         self.environment.database.iterate_prefix(PINNED_DIRECTORIES, [&pin.0, prefix].concat()).map(|(_, row)| row)
+    }
+
+    /// Returns the directories in which a stored pin has a file or a directory, and those directories.
+    pub(crate) fn list_pinned_directories(database: &Arc<dyn Database>) -> BTreeSet<DirectoryId> {
+        let rows = database.iterate_prefix::<PinnedDirectory>(PINNED_DIRECTORIES, Vec::new());
+        let links = rows.flat_map(|(_, row)| row.entry.directory_id.into_iter().chain([row.link.directory]));
+        let files = database.iterate_prefix::<PinnedFile>(PINNED_FILES, Vec::new());
+        links.chain(files.map(|(_, file)| file.file_key.directory)).collect()
     }
 
     pub(super) fn get_previous_entry(&self, tree: TreeId, file_key: FileKey) -> Option<PreviousEntry> {

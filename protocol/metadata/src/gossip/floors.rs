@@ -1,4 +1,5 @@
-//! Keeps reads from going back behind versions that this peer has shown from another server's reply.
+//! Keeps reads from going back behind versions that this peer has shown from another server's reply, or whose
+//! heads it has evicted.
 //!
 //! A laptop stores no head of such a log, but only a *floor*: the shown version.
 
@@ -35,8 +36,8 @@ impl MetadataReader {
             // An offline read answers from what is stored, so that must be current.
             if has_head(file_key) || self.source.get_coverage(file_key) != Coverage::Unknown {
                 known_versions.insert(file_key, version);
-            } else if self.get_floor(file_key) < version {
-                batch.put(FLOORS, file_key.to_bytes(), &(file_key, version));
+            } else {
+                self.raise_floor(file_key, version, &mut batch);
             }
         }
         if !batch.changes.is_empty() {
@@ -49,6 +50,12 @@ impl MetadataReader {
         let read_entry = |(file_key, min_version)| self.get_entry(file_key, ReadPolicy { min_version, ..policy });
         let entries = stream::iter(known_versions).map(read_entry).buffer_unordered(MAX_CONCURRENT_READS);
         entries.try_for_each(async |_| Ok(())).await
+    }
+
+    pub(super) fn raise_floor(&self, file_key: FileKey, version: Version, batch: &mut WriteBatch) {
+        if self.get_floor(file_key) < version {
+            batch.put(FLOORS, file_key.to_bytes(), &(file_key, version));
+        }
     }
 
     fn get_floor(&self, file_key: FileKey) -> Version {

@@ -240,6 +240,7 @@ impl MetadataReader {
         policy: ReadPolicy,
     ) -> Result<(NameRange, Coverage), ReadError> {
         let (context, read) = (&*self.context, self.begin_page(policy));
+        self.record_use(range.directory);
         context.check_acceptors(context.get_shard(range.directory), read).await?;
         let covered =
             self.source.refresh_page(range.directory, range.after, limit.clamp(1, MAX_PAGE_LENGTH), read).await?;

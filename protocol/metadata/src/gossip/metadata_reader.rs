@@ -26,7 +26,7 @@ use crate::gossip::change_feed::ChangeFeed;
 use crate::gossip::context::{Context, FileSignals};
 use crate::gossip::dissemination::Disseminator;
 use crate::gossip::hedging::Hedger;
-use crate::gossip::laptop::LaptopSource;
+use crate::gossip::laptop::{LaptopSource, record_use};
 use crate::gossip::messages::{Change, Coverage};
 use crate::gossip::metrics::Metrics;
 use crate::gossip::policy::Read;
@@ -215,11 +215,19 @@ impl MetadataReader {
         _ = self.source.refresh_files(file_keys, read).await;
     }
 
+    /// Keeps a laptop from evicting the heads of `directory` soon.
+    pub(super) fn record_use(&self, directory: DirectoryId) {
+        if !self.context.is_server() {
+            record_use(&self.context.environment, directory);
+        }
+    }
+
     /// Makes the head of `file_key` fit for `read`, and returns its coverage.
     pub(crate) async fn refresh_file(&self, file_key: FileKey, read: Read) -> Result<Coverage, ReadError> {
         let Context { environment, heads, consensus, .. } = &*self.context;
         let log = LogId::File(file_key);
         let shard = self.context.get_shard(file_key.directory);
+        self.record_use(file_key.directory);
         self.context.check_acceptors(shard, read).await?;
         if read.is_latest() {
             let latest = consensus.reader.read_latest(log, environment.get_remaining_time(read.deadline)).await;

@@ -29,6 +29,7 @@ mod undo;
 mod view;
 mod visibility_filter;
 
+pub use self::laptop::Eviction;
 pub(crate) use self::listing::EntryPage;
 pub use self::listing::{ListedEntry, ListingCursor};
 pub use self::liveness::ServerLiveness;

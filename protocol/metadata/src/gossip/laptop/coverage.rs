@@ -72,6 +72,14 @@ impl CoverageMarks {
         }
     }
 
+    /// Forgets the marks of `directory` and of its files.
+    pub fn remove_directory(&self, directory: DirectoryId) {
+        let database = &self.environment.database;
+        database.delete_value(DIRECTORY_MARKS, directory.0);
+        let rows = database.iterate_prefix::<Mark>(FILE_MARKS, directory.0.into());
+        rows.for_each(|(key, _)| database.delete_value(FILE_MARKS, key));
+    }
+
     /// Records a page whose heads are already stored. The last of a gapless series of pages marks the directory.
     pub fn record_page(&self, directory: DirectoryId, after: Option<NameHash>, page: &CoveredPage) {
         let mut partial_listings = self.partial_listings.lock();

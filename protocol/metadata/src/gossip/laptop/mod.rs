@@ -3,6 +3,7 @@
 mod attachments;
 mod catch_up;
 mod coverage;
+mod eviction;
 mod lease_offers;
 mod lookups;
 mod polling;
@@ -21,6 +22,8 @@ use meshdrive_core::ids::{DirectoryId, FileKey, NameHash, ShardId};
 use meshdrive_core::interface::Consistency;
 
 use self::coverage::CoverageMarks;
+pub use self::eviction::Eviction;
+pub(super) use self::eviction::record_use;
 use self::lookups::LookupClient;
 use self::polling::Poller;
 use crate::gossip::ReadError;

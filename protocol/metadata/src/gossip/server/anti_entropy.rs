@@ -72,6 +72,7 @@ async fn pull_differences(context: &Context, partner: PeerId, pulls: &Semaphore)
     };
     let shards: Vec<ShardId> = shards.into_iter().zip(digests).filter_map(select_different).collect();
     if !shards.is_empty()
+        && !heads.has_pull_backlog()
         && let Ok(_permit) = pulls.try_acquire()
     {
         heads.pull_shards(partner, &shards, timeout).await?;

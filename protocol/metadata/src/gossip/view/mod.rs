@@ -112,6 +112,10 @@ impl PublishedView {
         Some(if is_outdated { LogView::UNKNOWN } else { log })
     }
 
+    pub fn is_held(&self, file_key: FileKey) -> bool {
+        self.read_row(file_key).is_some()
+    }
+
     /// Returns the published entry of `file_key` if that log is held.
     pub fn get_held_entry(&self, file_key: FileKey) -> Option<Entry> {
         self.read_row(file_key)?.entry
