@@ -62,3 +62,50 @@ creation delayed the lookups there.
 With this and fast commits, the median save-to-read of 50 files a second in one directory fell from 1,855 to 161 ms. We did not measure this change by itself on a quiet
 machine. The measurement ran seven drives side by side to save time, which was a mistake: p99 with 30 directories ranged from 216 to 1,091 ms, in the order of the time that
 the host withheld (2, 32 and 93 CPU seconds), and `du` did not finish.
+
+## Sequential calls of the front ends
+
+`ROUND_TRIP_MS=200 benchmarks/round-trips.sh` works three directories below the root, and `RUST_LOG=meshdrive_client=trace` shows each call with its duration. These are
+single runs of debug builds at a load of 40 to 120 unless stated, in elapsed round trips. They predate path claims, so each write has one more round trip, to confirm its path.
+The last column counts the commits' own round trips in the trace.
+
+| Task | Before | After | Change | Sequential, without confirmations (goal) |
+| --- | --- | --- | --- | --- |
+| `sync`: a new file, until a colleague has it | 7.3 | 2.5 | Its directory was located by 5 quorum reads in sequence, one for each level. The write's `parent_id` now checks it. | 1 |
+| `rsync -a`, each file | 12.4 | 8.8 | The rename saves the mode and the time. | 4 (4) |
+| `cp -r`, each file | 4.6 | 3.3 at a load of 300 | The next lease is acquired beside the save. | 1.1 (1.2) |
+| `mkdir`, `symlink`, a directory's `chmod` | 3.1 | 2.1 to 2.4 | No quorum read first: `parent_id` or the etag ties the write to the directory. | 1 |
+| `put --force`, `rm` | 3.2 | 2.5, 2.4 | The write uses this peer's version, and only a refusal asks a quorum. Writes confirm their paths now, so the objection above has gone. | 1 |
+| `mv` | 4.2 | 3.6 | The same | 2 |
+| `git clone` of 100 files | 805 | 875 at a load of 300 to 440 | The changes for `mkdir` and `cp` | About 370 (367) |
+| Overwrite | 4.5 | | None: a lease and a save | 2 (2) |
+| `sed -i` | 8.1 | | None: a lease, a save and a move | 4 (4) |
+| `rm -r`, each file | 2.4 | | None | 1, and its `rmdir` (1) |
+| A commit of an open SQLite connection | 2.4 | | None | 1 (1.5) |
+| WebDAV: save, `MKCOL`, `DELETE`; `MOVE` | 2.2 to 2.3; 3.3 | | None | 1; 2 |
+
+**A wrong guess.** The search of a file's history before the first overwrite looked like another round trip. The site's server answers it: a colleague's unread file took 4.4, as did one after a colleague's turn.
+
+### `cp -r`
+
+The lead was to take no lease for a creation without `O_EXCL`. But `strace` shows that GNU `cp` creates with `O_EXCL`, as do `rsync`, `sed` and git.
+
+| Option | Verdict |
+| --- | --- |
+| No lease without `O_EXCL` | It gains nothing for those programs. `echo >> new` on two machines would both succeed, and one line would end as an unsaved edit. |
+| No lease in a directory that the process has just created | `O_EXCL` would not hold there. |
+| A timed delegation of a new directory | It would also halve git's checkout. Every other peer's creation there would have to wait for its end, or recall it. Not built. |
+| **Acquire the next file's lease early** | Chosen. The source is the descriptor with the same name, and the first file shows the order: by inode, as listed, or by name. The lease is real, so safety does not rest on the guess. |
+
+A wrong guess refuses that name to others for 3 s. So the mount predicts only in a directory that the thread has created: after `cp a b drive/`, a lease of `c` would refuse a colleague's turn.
+A copy within the mount, `tar` and git's checkout have no such source, and take 2 round trips for each file.
+
+### Attributes
+
+`chmod` and `utimes` return before their commit only for a hidden file that the process has created with `O_EXCL`. For any other file, a script may tell a colleague to run what it has just made executable.
+A history took two parts of a transaction for a move if their sizes and times were equal, and now also if their content is. A move that sets the time of an empty file, or that meets a new drive key, shows as a deletion and a creation.
+
+### What remains
+
+`git clone` misses its goal of 22 s by its local work: 370 round trips are 22.2 s. Before these changes it made 176 lease calls, 157 saves and deletions, 18 moves, 18 `mkdir`s, 2 changes of attributes and 19 quorum reads, in sequence except for some renewals. The reads have gone, and 13 leases of hooks overlap. 200 of them are the checkout,
+where each `open` has `O_EXCL` and each `close` is a save. Only a delegation or write-back would remove them. Clone locally into a synchronized directory.

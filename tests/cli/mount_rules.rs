@@ -215,3 +215,23 @@ async fn attributes_of_a_temporary_file_are_saved_by_its_rename_or_fsync_or_else
     create_file(".left")?;
     ben.retry_script(&check(".left")).await.map(drop)
 }
+
+#[tokio::test]
+#[ignore = "needs FUSE"]
+async fn recursive_copy_holds_the_lease_of_its_next_file_and_releases_an_unused_one() -> Result<()> {
+    let (_fleet, ana, ben) = launch_mounted_drive().await?;
+    ana.run_script("mkdir source; cd source; echo 1 | tee a b c").await?;
+    let copy_file = |name: &str| {
+        let mut source = File::open(ana.get_path(&format!("source/{name}")))?;
+        std::io::copy(&mut source, &mut File::create_new(ana.get_path(&format!("drive/job/{name}")))?)
+    };
+    std::fs::create_dir(ana.get_path("drive/job"))?;
+    copy_file("a")?;
+    copy_file("b")?;
+    let socket = "--unix-socket \"$MESHDRIVE_DATA_DIR/api.sock\"";
+    ben.retry_script(&format!("curl -sS {socket} http://localhost/v1/leases/job/c | grep user-0")).await?;
+    ben.retry_script("echo 2 | meshdrive put - job/c").await?;
+    assert!(copy_file("c").is_err_and(|error| error.kind() == std::io::ErrorKind::AlreadyExists));
+    assert_eq!(ben.run_script("cat drive/job/a drive/job/b drive/job/c").await?, "1\n1\n2\n");
+    Ok(())
+}

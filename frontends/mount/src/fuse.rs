@@ -243,7 +243,7 @@ impl AsyncFilesystem for FuseAdapter {
 
     async fn mkdir(
         &self,
-        _: &Context,
+        context: &Context,
         parent: INodeNo,
         name: &OsStr,
         mode: Mode,
@@ -251,7 +251,9 @@ impl AsyncFilesystem for FuseAdapter {
         _: Owner,
         _: &[SecurityContext<'_>],
     ) -> Result<EntryResponse> {
-        Ok(self.describe_entry(&*self.0.handle_mkdir((parent, name), mode.bits().into()).await?))
+        let inode = self.0.handle_mkdir((parent, name), mode.bits().into()).await?;
+        self.0.tree_copies.record_directory(context.pid(), inode.number);
+        Ok(self.describe_entry(&inode))
     }
 
     async fn symlink(

@@ -3,10 +3,12 @@
 pub mod descriptors;
 pub mod proc_files;
 
+use std::path::Path;
+
 use async_trait::async_trait;
 use serde::{Deserialize, Serialize};
 
-use self::descriptors::DescriptorTarget;
+use self::descriptors::{DescriptorTarget, SourceFile};
 
 /// A process ID with the start time that tells it from a later process with the same ID.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -55,6 +57,8 @@ pub trait ProcessTable: Send + Sync {
     async fn list_argument_names(&self, process: ProcessKey) -> Vec<String>;
     /// Returns whether `process` has mapped a file whose name begins with `library_name`.
     async fn has_loaded_library(&self, process: ProcessKey, library_name: &str) -> bool;
+    /// Returns the regular files beside the file with `name` that `process` has open outside `mount_point`.
+    async fn list_source_files(&self, process: ProcessKey, name: &str, mount_point: &Path) -> Vec<SourceFile>;
     /// As [`Self::is_running`], with a timeout.
     async fn has_ended(&self, process: ProcessKey) -> bool;
     /// Returns whether `process` has not exited.

@@ -1,5 +1,7 @@
 //! Finds the descriptors that processes have of a file. FUSE reports each `close` without saying whether it is the last.
 
+use std::fs::DirEntry;
+use std::os::unix::fs::DirEntryExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -14,6 +16,7 @@ use super::proc_files::{query_proc, read_last_process_id};
 /// A child that has only been forked in order to run another program closes its `O_CLOEXEC` descriptors in this time.
 const EXEC_TIMEOUT: Duration = Duration::from_millis(100);
 const EXEC_POLL_INTERVAL: Duration = Duration::from_millis(2);
+const MAX_SOURCE_ENTRIES: usize = 16_384;
 
 /// Identifies one file of the mount among the descriptors of a process.
 pub struct DescriptorTarget {
@@ -77,6 +80,26 @@ impl DescriptorTarget {
         });
         Ok(descriptors.map(|descriptor| descriptor.fd).collect())
     }
+}
+
+/// A regular file in the directory from which a process copies.
+#[derive(Clone)]
+pub struct SourceFile {
+    pub name: String,
+    pub inode_number: u64,
+}
+
+/// A directory below `mount_point` is not read, because that request could wait for the caller's.
+pub(super) fn list_source_files(process_id: i32, name: &str, mount_point: &Path) -> ProcResult<Vec<SourceFile>> {
+    let source_path = Process::new(process_id)?.fd()?.flatten().find_map(|descriptor| match descriptor.target {
+        FDTarget::Path(path) if path.ends_with(name) && !path.starts_with(mount_point) => Some(path),
+        _ => None,
+    });
+    let Some(directory) = source_path.as_deref().and_then(Path::parent) else { return Ok(Vec::new()) };
+    let entries = std::fs::read_dir(directory)?.take(MAX_SOURCE_ENTRIES).flatten();
+    let describe_file =
+        |entry: DirEntry| Some(SourceFile { name: entry.file_name().into_string().ok()?, inode_number: entry.ino() });
+    Ok(entries.filter(|entry| entry.file_type().is_ok_and(|kind| kind.is_file())).filter_map(describe_file).collect())
 }
 
 /// Unlike `stat`, this sends no request to the mount.

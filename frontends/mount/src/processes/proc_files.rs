@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 use std::os::unix::process::ExitStatusExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitStatus;
 use std::time::Duration;
 
@@ -13,7 +13,7 @@ use procfs::process::{Process, StatFlags};
 use procfs::{Current, LoadAverage, ProcError, ProcResult};
 use rustix::process::Signal;
 
-use super::descriptors::DescriptorTarget;
+use super::descriptors::{DescriptorTarget, SourceFile, list_source_files};
 use super::{Caller, ChildRole, ProcessKey, ProcessTable};
 
 /// Parts of `/proc` block while their process is in `execve`, which may in turn be waiting for this mount.
@@ -156,6 +156,11 @@ impl ProcessTable for ProcFiles {
     async fn has_loaded_library(&self, process: ProcessKey, library_name: &str) -> bool {
         let (maps_path, pattern) = (format!("/proc/{}/maps", process.process_id), format!("/{library_name}"));
         query_proc(move || Ok(String::from_utf8_lossy(&std::fs::read(maps_path)?).contains(&pattern))).await
+    }
+
+    async fn list_source_files(&self, process: ProcessKey, name: &str, mount_point: &Path) -> Vec<SourceFile> {
+        let (name, mount_point) = (name.to_owned(), mount_point.to_owned());
+        query_proc(move || list_source_files(process.process_id, &name, &mount_point)).await
     }
 
     async fn has_ended(&self, process: ProcessKey) -> bool {

@@ -1,8 +1,10 @@
 //! Simulated programs. Each is one thread of one process, never exits, and shares no descriptor.
 
+use std::path::Path;
+
 use async_trait::async_trait;
 
-use crate::processes::descriptors::DescriptorTarget;
+use crate::processes::descriptors::{DescriptorTarget, SourceFile};
 use crate::processes::{Caller, ChildRole, ProcessKey, ProcessTable};
 
 pub struct SimulatedProcesses;
@@ -47,6 +49,10 @@ impl ProcessTable for SimulatedProcesses {
 
     async fn has_loaded_library(&self, _: ProcessKey, _: &str) -> bool {
         false
+    }
+
+    async fn list_source_files(&self, _: ProcessKey, _: &str, _: &Path) -> Vec<SourceFile> {
+        Vec::new()
     }
 
     async fn has_ended(&self, _: ProcessKey) -> bool {

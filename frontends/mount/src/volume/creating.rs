@@ -10,19 +10,18 @@ use std::time::Duration;
 
 use fuser::{Errno, FileHandle, INodeNo};
 use hashlink::LruCache;
-use meshdrive_client::shapefile::PartName;
 use meshdrive_core::interface::{DEFAULT_LEASE_TTL, DriveError, FileKind};
 use meshdrive_core::path::DrivePath;
 use parking_lot::Mutex;
 use rustix::fs::OFlags;
 use tokio::time::Instant;
 
+use super::tree_copies::may_be_unit_file;
 use super::{MAX_RECENT_CALLERS, OpenFile, RenameGuard, Volume, create_metadata};
 use crate::error::{MountError, MountResult};
 use crate::inodes::{Inode, Writer};
 use crate::lease_records::RecordedLease;
 use crate::processes::Caller;
-use crate::sqlite::Sidecar;
 
 pub(super) const LEASE_POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// A lease that no creation has taken within this time is released.
@@ -73,13 +72,31 @@ impl Volume {
         path: DrivePath,
         rename_guard: RenameGuard,
     ) -> MountError {
-        let (parent, key) = (directory.number, create_entry_key(&directory, &path));
-        let (volume, acquisition) = (self.get_shared(), Acquisition::default());
+        let parent = directory.number;
+        let acquisition = self.spawn_acquisition(Some(caller), directory, path, rename_guard);
+        self.creations.repeating_threads.lock().insert(thread_id, Some((parent, acquisition)));
+        // If the path names no directory on the mount, the kernel's check of permissions is the request that waits.
+        if let Some(Err(error)) = self.notifier.get().map(|notifier| notifier.inval_inode(parent, -1, 0)) {
+            tracing::debug!(%error, "cannot invalidate the attributes of a directory");
+        }
+        self.request_reopening(thread_id, None)
+    }
+
+    /// Without `caller` the creation is only predicted, and gets no error of this acquisition.
+    fn spawn_acquisition(
+        &self,
+        caller: Option<Caller>,
+        directory: Arc<Inode>,
+        path: DrivePath,
+        rename_guard: RenameGuard,
+    ) -> Acquisition {
+        let (volume, key, acquisition) =
+            (self.get_shared(), create_entry_key(&directory, &path), Acquisition::default());
         let mut guard = Arc::clone(&acquisition).try_lock_owned().expect("nobody else has the new mutex");
         self.creations.acquisitions.lock().insert(key.clone(), Arc::clone(&acquisition));
-        self.creations.repeating_threads.lock().insert(thread_id, Some((parent, Arc::clone(&acquisition))));
+        let shared_acquisition = Arc::clone(&acquisition);
         tokio::spawn(async move {
-            match volume.acquire_lease_to_create(caller, &directory, &path).await {
+            match volume.acquire_lease_to_create(caller.unwrap_or_default(), &directory, &path).await {
                 // The kernel's lookup finds the file, and for `O_EXCL` no further request follows.
                 Ok(lease) if lease.grant.etag.is_some() => {
                     volume.invalidate_listing_of(&path);
@@ -88,6 +105,7 @@ impl Volume {
                 }
                 // The directory was moved, and the repetition has its new path.
                 Err(MountError::Posix(Errno::ESTALE)) => {}
+                Err(_) if caller.is_none() => {}
                 result => *guard = Some(result),
             }
             drop((guard, rename_guard));
@@ -102,11 +120,7 @@ impl Volume {
                 acquisitions.remove(&key);
             }
         });
-        // If the path names no directory on the mount, the kernel's check of permissions is the request that waits.
-        if let Some(Err(error)) = self.notifier.get().map(|notifier| notifier.inval_inode(parent, -1, 0)) {
-            tracing::debug!(%error, "cannot invalidate the attributes of a directory");
-        }
-        self.request_reopening(thread_id, None)
+        shared_acquisition
     }
 
     /// Returns the result of the acquisition that any thread has begun for `path`.
@@ -180,7 +194,7 @@ impl Volume {
         {
             Some(result) => result?,
             // The next attempt may find that such a name belongs to a unit.
-            None if is_repetition || PartName::parse(&path).is_some() || Sidecar::parse_path(&path).is_some() => {
+            None if is_repetition || may_be_unit_file(&path) => {
                 self.acquire_lease_to_create(opener, &directory, &path).await?
             }
             None => return Err(self.begin_acquisition(thread_id, opener, directory, path, rename_guard)),
@@ -204,6 +218,11 @@ impl Volume {
         if exists {
             self.release_lease(&mut writer).await;
             return Err(Errno::EEXIST.into());
+        }
+        if let Some(next_path) = self.predict_next_file(thread_id, opener, parent, &path).await
+            && !self.creations.acquisitions.lock().contains_key(&create_entry_key(&directory, &next_path))
+        {
+            self.spawn_acquisition(None, directory, next_path, rename_guard);
         }
         writer.handle_count = 1;
         writer.replacing_caller = Some(opener);

@@ -22,6 +22,7 @@ mod retrying;
 mod saving;
 mod serial_numbers;
 mod shapefiles;
+mod tree_copies;
 mod watching;
 mod working_directories;
 
@@ -53,6 +54,7 @@ use self::open_directories::OpenDirectories;
 use self::opening::Reopening;
 use self::recent_calls::RecentCalls;
 use self::shapefiles::Shapefiles;
+use self::tree_copies::TreeCopies;
 pub use self::watching::MIN_CACHED_NAME_COUNT;
 use self::watching::Watch;
 use crate::UnsavedStore;
@@ -190,6 +192,7 @@ pub struct Volume {
     /// The threads whose `open` the kernel is repeating.
     reopening_threads: Mutex<LruCache<u32, Reopening>>,
     pub creations: Creations,
+    pub tree_copies: TreeCopies,
     /// The database that each thread used last at each path.
     database_threads: Mutex<LruCache<(u32, DrivePath), Weak<Database>>>,
     shapefiles: Shapefiles,
@@ -234,6 +237,7 @@ impl Volume {
             next_handle: AtomicU64::new(1),
             reopening_threads: Mutex::new(LruCache::new(MAX_RECENT_CALLERS)),
             creations: Creations::new(),
+            tree_copies: TreeCopies::new(),
             drive,
             processes,
             mount_point,
