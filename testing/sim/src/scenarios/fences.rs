@@ -375,3 +375,50 @@ fn move_after_a_restore_reaches_the_acceptors_whose_grant_is_undone() {
     fleet.attempt_write();
     assert_eq!(fleet.check_version(), Ok(()));
 }
+
+#[test]
+fn outage_of_two_acceptors_delays_one_move_and_adds_two_generations() {
+    let fleet = Fleet::start();
+    let (simulation, first_generation) = (&fleet.simulation, fleet.get_file_shard().get_generation());
+    [3, 4].into_iter().for_each(|server| simulation.pause_peer(PeerId(server)));
+    let names = [&fleet.directory[..], "a", "b", "c"];
+    let durations = Vec::from_iter(names.windows(2).map(|names| {
+        let start_time = simulation.get_time();
+        simulation.block_on(move_directory(&fleet.cluster, MOVER, names[0], names[1])).unwrap();
+        let duration = simulation.get_time() - start_time;
+        // The write renews the grant, which the move has ended.
+        let parent = fleet.parent.replacen(&fleet.directory, names[1], 1);
+        simulation.block_on(append_empty(&fleet.cluster, WRITER, &parent, DEFAULT_TIMEOUT)).unwrap();
+        simulation.run_for(STEP_DURATION);
+        duration
+    }));
+    assert!(durations[0] < STEP_DURATION / 2, "{durations:?}");
+    assert!(durations[1..].iter().all(|&duration| duration < fleet.cluster.plan.latency * 25), "{durations:?}");
+
+    [3, 4].into_iter().for_each(|server| simulation.resume_peer(PeerId(server)));
+    simulation.run_for(DEFAULT_TIMEOUT);
+    assert_eq!(fleet.get_file_shard().get_generation(), first_generation + 1);
+    let parent = fleet.parent.replacen(&fleet.directory, "c", 1);
+    simulation.block_on(append_empty(&fleet.cluster, WRITER, &parent, DEFAULT_TIMEOUT)).unwrap();
+    let head = fleet.cluster.get_services(WRITER).unwrap().heads.get_head(LogId::File(fleet.file_key));
+    assert!(head.unwrap().ballot.is_fast());
+    simulation.run_for(Duration::from_secs(70));
+    assert_eq!(fleet.get_file_shard().get_generation(), first_generation + 2);
+}
+
+#[test]
+fn shard_without_a_quorum_blocks_only_the_moves_above_it() {
+    let fleet = Fleet::start();
+    let roster = fleet.cluster.find_newest_roster();
+    let is_elsewhere = |directory: &String| {
+        let info = fleet.simulation.block_on(append_empty(&fleet.cluster, MOVER, directory, DEFAULT_TIMEOUT));
+        roster.get_directory_shard(info.unwrap().file_id.0.directory) != fleet.file_shard
+    };
+    let other_directory = (0..).map(|index| format!("other-{index}")).find(is_elsewhere).unwrap();
+    [2, 3, 4].into_iter().for_each(|server| fleet.simulation.pause_peer(PeerId(server)));
+    let move_directory = |from, to| fleet.simulation.block_on(move_directory(&fleet.cluster, MOVER, from, to));
+    let result = move_directory(&fleet.directory, "a");
+    assert!(matches!(&result, Err(DriveError::Unavailable(cause)) if cause.contains("peer 4")), "{result:?}");
+    move_directory(&other_directory, "b").unwrap();
+    assert_eq!(fleet.cluster.find_newest_roster().version, roster.version);
+}

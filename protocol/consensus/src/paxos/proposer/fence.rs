@@ -20,11 +20,13 @@ use crate::paxos::ConsensusError;
 use crate::paxos::client::batcher::{BATCH_TIMEOUT, Batcher, RequestBatcher};
 use crate::paxos::messages::Rejection;
 use crate::paxos::messages::fences::{Fence, FenceBatch, ReportSilentAttesters};
-use crate::paxos::quorum::{Group, MAX_ROUND_DURATION, RESEND_MARGIN, Round};
+use crate::paxos::quorum::{Group, RESEND_MARGIN, Round};
 
 /// How often a fence that waits reports its silent attesters, and the pause after a failed round.
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
-/// Each round waits twice as long for slow attesters as the one before, up to this multiple of their expected delay.
+/// How long the first round waits for a quorum.
+const QUORUM_TIMEOUT: Duration = Duration::from_secs(2);
+/// Each round waits twice as long as the one before, up to this multiple of the first.
 const MAX_DELAY_FACTOR: u32 = 16;
 
 /// The shards that this peer has fenced since the roster version that began the newest epoch.
@@ -178,7 +180,7 @@ impl FenceCall<'_> {
         };
         let mut round = Round::new(environment, group, send_request);
         let is_counted = |&is_active: &bool| is_active || !needs_active_quorum;
-        round.collect_answers(is_counted, usize::MAX, MAX_ROUND_DURATION).await?;
+        round.collect_answers(is_counted, usize::MAX, QUORUM_TIMEOUT * delay_factor).await?;
         let estimate_delay = |&attester: &PeerId| match is_suspect(attester) {
             true => group.get_grace_period(),
             false => client.estimate_round_trip(attester) * 3 + RESEND_MARGIN,
