@@ -29,6 +29,22 @@ Three of the model's mutations change nothing here, by reasoning:
 | Two attestations confirm a path. | No fence leaves two attesters in an active generation. So two are now enough, among a quorum's answers. |
 | A sync before readiness counts. A stopped acceptor acknowledges a fence. | A sync brings the new roster to the link's quorum, and so to any later mover, which then fences the new generation. Both rules stay, since they cost nothing. |
 
+## Measurements
+
+Six servers and a laptop ran on loopback, as debug builds on a machine with a load above 300. Each second, 10 jobs saved two files in a new tree, moved it, and at once
+saved through the old path from another peer. None of 420 moves failed, and no later save reached a moved tree.
+
+| Phase | Moves | Median, s | Slowest, s | New roster records |
+| --- | --- | --- | --- | --- |
+| All servers run | 50 | 0.06 | 0.15 | |
+| 2 paused | 100 | 0.07 | 1.2 | 2 |
+| They have resumed | 60 | 0.09 | 0.38 | 0 |
+| 2 killed | 100 | 0.21 | 1.4 | 2 |
+| They have restarted | 50 | 0.05 | 0.21 | 2 |
+| After a cold start | 60 | 0.08 | 0.29 | 3 |
+
+Each of the 15 mutations fails its scenario in `scenarios/fences.rs`. They were run as switches in one build.
+
 ## Holes in the first version of the rule
 
 Only the proposer refuted votes at first. Reasoning found four ways in which all of a quorum can still come to hold a late vote. Each has a scenario and a mutation.

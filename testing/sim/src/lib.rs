@@ -96,6 +96,8 @@ fn run_fault_schedule(simulation: &Simulation) -> (Arc<Checker>, u64) {
         healing::verify_recovery(&cluster, join(changes, operations)).await
     };
     run_until_violation(simulation, &checker, phases);
+    let suspensions = &cluster.find_newest_roster().attesters.suspensions;
+    checker.add_count("schedules with a suspended attester", u64::from(!suspensions.is_empty()));
     (checker, faults.get_trace_hash())
 }
 

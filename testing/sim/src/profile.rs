@@ -57,6 +57,8 @@ pub enum Fault {
     Freeze,
     Isolation,
     Partition,
+    /// Two servers and the given peer exchange only heartbeats with the others, so they miss moves and go on writing.
+    StaleMinority,
     OneWayPartition,
     ClockSkew,
     FullDisk,
@@ -262,6 +264,20 @@ const MOVED_DIRECTORIES: Profile = Profile {
     ..NEW_DIRECTORIES
 };
 
+/// The faults last long enough for a fence to suspend an attester, and acceptors are replaced or lose their disks meanwhile.
+const FENCES: Profile = Profile {
+    name: "fences",
+    server_counts: &[5, 5, 6, 7],
+    min_pace_ms: 1000.0,
+    max_pace_ms: 2000.0,
+    body_lengths: &[0],
+    operations: &[WriteBesideMove],
+    changes: &[ReplaceAcceptors],
+    timed_faults: &[StaleMinority, StaleMinority, StaleMinority, Crash, OldDisk, PowerLossEverywhere],
+    roster_outage_probability: 0.1,
+    ..MOVED_DIRECTORIES
+};
+
 /// Peers that are cut off, or have lost their disks, list files whose moves they have received in part.
 const VIEWS: Profile = Profile {
     name: "views",
@@ -295,7 +311,7 @@ const DELTAS: Profile = Profile {
     ..REPLICATION
 };
 
-pub const PROFILES: [&Profile; 16] = [
+pub const PROFILES: [&Profile; 17] = [
     &DELTAS,
     &MIXED,
     &MIXED,
@@ -310,6 +326,7 @@ pub const PROFILES: [&Profile; 16] = [
     &COLLECTION,
     &NEW_DIRECTORIES,
     &MOVED_DIRECTORIES,
+    &FENCES,
     &VIEWS,
     &PREFIXES,
 ];

@@ -30,6 +30,8 @@ const TOLERATED_CLOCK_RATE: f64 = 1.03;
 const TRIGGER_METHODS: [Method; 5] = [PREPARE, ACCEPT, FAST_ACCEPT, SHARD_QUERY, Method::REQUEST_RECEIPT];
 const SHARD_QUERY: Method = EnvelopeBatch::<ShardQuery>::METHOD;
 const QUORUM_SIZE: usize = ACCEPTOR_COUNT / 2 + 1;
+/// The mean duration of [`Fault::StaleMinority`], in paces. It covers a move that suspends an attester.
+const STALE_MINORITY_DURATION: f64 = 8.0;
 const FAST_SYNC_LATENCY: Duration = Duration::from_micros(500);
 
 pub struct FaultInjector {
@@ -47,6 +49,8 @@ pub struct FaultInjector {
     fault_duration: f64,
     /// The latest one comes last.
     voters: Mutex<Vec<PeerId>>,
+    /// The peers of the last [`Fault::StaleMinority`], until it ends.
+    stale_minority: Mutex<Vec<PeerId>>,
     trace_hasher: Mutex<DefaultHasher>,
 }
 
@@ -64,6 +68,7 @@ impl FaultInjector {
             remaining_trigger_count: AtomicI64::new(world.generate_choice(&[3, 10, 40])),
             fault_duration: world.generate_choice(&[0.01, 0.1, 1.0, 4.0]),
             voters: Mutex::default(),
+            stale_minority: Mutex::default(),
             trace_hasher: Mutex::default(),
         });
         let filter = injector.clone();
@@ -97,6 +102,10 @@ impl FaultInjector {
                 let peer = world.generate_choice(&[source, source, source, destination]);
                 world.schedule_action(Duration::ZERO, move |_| injector.inject_fault(fault, peer));
             }
+        }
+        let is_stale = |peer| self.stale_minority.lock().contains(&peer);
+        if is_stale(source) != is_stale(destination) && ![Method::HEARTBEAT, Method::PING].contains(&method) {
+            verdict = Verdict::Drop;
         }
         tracing::trace!(%source, %destination, method = method.0, is_reply, length = payload.len(), ?verdict);
         verdict
@@ -133,7 +142,11 @@ impl FaultInjector {
             self.cluster.checker.add_count(if is_disk_loss { "old or empty disks" } else { "other faults" }, 1);
             let injector = self.clone();
             self.cluster.world.spawn(async move {
-                injector.cluster.sleep_paces(injector.fault_duration).await;
+                let is_long = matches!(fault, Fault::StaleMinority);
+                injector
+                    .cluster
+                    .sleep_paces(if is_long { STALE_MINORITY_DURATION } else { injector.fault_duration })
+                    .await;
                 if injector.flow_faults.lock().is_some() {
                     tracing::info!(?fault, %peer, "fault ends");
                     injector.end_fault(fault, peer);
@@ -180,6 +193,12 @@ impl FaultInjector {
             }
             Fault::Isolation => world.isolate_peer(peer),
             Fault::Partition => world.partition_network(first_side, second_side),
+            Fault::StaleMinority if !self.stale_minority.lock().is_empty() => return false,
+            Fault::StaleMinority => {
+                let mut servers = world.generate_sample(&cluster.plan.topology.list_servers(), 2);
+                servers.truncate(2 - usize::from(peer.0 < cluster.plan.topology.server_count));
+                *self.stale_minority.lock() = [servers, vec![peer]].concat();
+            }
             Fault::OneWayPartition => {
                 for &source in first_side {
                     second_side.iter().for_each(|&destination| world.block_link(source, destination));
@@ -209,6 +228,7 @@ impl FaultInjector {
             }
             Fault::Pause | Fault::Suspend | Fault::Freeze => world.resume_peer(peer),
             Fault::Isolation | Fault::Partition | Fault::OneWayPartition => world.heal_network(),
+            Fault::StaleMinority => self.stale_minority.lock().clear(),
             // Nothing may depend on right clocks, so they stay wrong.
             Fault::ClockSkew => {}
             Fault::EmptyDisksOfVoters => {}
