@@ -5,6 +5,7 @@ pub(crate) mod epochs;
 pub(crate) mod recovery;
 
 use bytes::Bytes;
+use meshdrive_core::capacities::Capacities;
 use meshdrive_core::codec::{decode, encode};
 use meshdrive_core::content::TreeRoot;
 use meshdrive_core::epoch::EpochPlan;
@@ -80,6 +81,8 @@ pub enum RosterChange {
     /// Like `BeginGenerations` with the same acceptors, of which the named one does not attest links. Roster acceptors and
     /// admins only.
     SuspendAttesters(Vec<(ShardId, (AcceptorSet, PeerId))>),
+    /// Replaces [`Roster::capacities`]. Servers only.
+    SetCapacities(Vec<(PeerId, u64)>),
 }
 
 /// A new peer with its grant of the newest drive key.
@@ -169,6 +172,7 @@ impl RosterChange {
                 let newest = roster.purged_versions.entry((file_key, root)).or_default();
                 *newest = purged.max(*newest);
             }
+            Self::SetCapacities(capacities) => roster.capacities = Capacities::new(capacities),
             Self::EnableFeatures(level) => roster.feature_level = *level,
             Self::ChangeSite(site, settings) => {
                 roster.reclassified_sites.retain(|other| other != site || settings.link.is_none());

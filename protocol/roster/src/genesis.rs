@@ -172,6 +172,7 @@ fn build_first_roster(spec: &DriveSpec, drive_id: DriveId) -> Result<Roster, Ros
         lossy_recovery_versions: Vec::new(),
         recovered_key_version: 0,
         purged_versions: Default::default(),
+        capacities: Default::default(),
         merge_generations: BTreeSet::new(),
         epochs: Default::default(),
         record_ids: Vec::new(),

@@ -6,7 +6,10 @@ use std::num::NonZero;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
-use meshdrive_sim::{Rule, Statistics, Violation, has_profile, is_resave_schedule, is_restore_schedule, run_schedule};
+use meshdrive_sim::{
+    Rule, Statistics, Violation, has_profile, is_placement_schedule, is_resave_schedule, is_restore_schedule,
+    run_schedule,
+};
 use parking_lot::Mutex;
 
 /// Three seeds in this many run twice, to verify determinism: one of each kind of schedule.
@@ -44,6 +47,9 @@ pub struct CampaignOptions {
     /// Skips the seeds that do not select this profile, such as "moved directories".
     #[arg(long, conflicts_with_all = ["only_restores", "only_resaves"])]
     pub profile: Option<String>,
+    /// Skips the seeds that do not check the release and the moves of copies.
+    #[arg(long, conflicts_with_all = ["only_restores", "only_resaves"])]
+    pub only_placements: bool,
 }
 
 #[derive(Default)]
@@ -79,6 +85,7 @@ pub fn run_campaign(options: &CampaignOptions) -> anyhow::Result<bool> {
                 std::iter::from_fn(take_seed).filter(|&seed| !options.only_restores || is_restore_schedule(seed));
             let seeds = seeds.filter(|&seed| !options.only_resaves || is_resave_schedule(seed));
             let seeds = seeds.filter(|&seed| options.profile.as_ref().is_none_or(|name| has_profile(seed, name)));
+            let seeds = seeds.filter(|&seed| !options.only_placements || is_placement_schedule(seed));
             scope.spawn(|| seeds.for_each(|seed| run_seed(seed, &totals)));
         }
     });

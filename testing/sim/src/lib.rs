@@ -13,6 +13,7 @@ mod faults;
 mod healing;
 mod observer;
 mod packs;
+mod placements;
 mod plan;
 mod profile;
 mod random;
@@ -40,6 +41,8 @@ use crate::workload::Administrator;
 const RESTORE_SCHEDULE_INTERVAL: u64 = 16;
 /// One seed in this many selects a schedule of `resaves`.
 const RESAVE_SCHEDULE_INTERVAL: u64 = 64;
+/// One seed in this many selects a schedule of `placements`.
+const PLACEMENT_SCHEDULE_INTERVAL: u64 = 64;
 
 /// The services of one run of one peer.
 struct Services {
@@ -80,7 +83,13 @@ pub fn is_resave_schedule(seed: u64) -> bool {
 pub fn has_profile(seed: u64, name: &str) -> bool {
     !is_restore_schedule(seed)
         && !is_resave_schedule(seed)
+        && !is_placement_schedule(seed)
         && Plan::generate(&Simulation::new(seed)).profile.name == name
+}
+
+/// Returns whether `seed` selects a schedule in which servers release and move copies.
+pub fn is_placement_schedule(seed: u64) -> bool {
+    seed % PLACEMENT_SCHEDULE_INTERVAL == 2
 }
 
 /// Returns the checker and the hash of the trace.
@@ -115,6 +124,14 @@ fn run_resave_schedule(simulation: &Simulation) -> (Arc<Checker>, u64) {
     (cluster.checker.clone(), simulation.get_event_count())
 }
 
+/// Like [`run_restore_schedule`].
+fn run_placement_schedule(simulation: &Simulation) -> (Arc<Checker>, u64) {
+    let (cluster, _) = Cluster::start_for_restores(simulation.get_world(), placements::generate_plan(simulation));
+    run_until_violation(simulation, &cluster.checker, placements::run_phases(&cluster));
+    simulation.clear_message_filter();
+    (cluster.checker.clone(), simulation.get_event_count())
+}
+
 fn run_until_violation(simulation: &Simulation, checker: &Checker, phases: impl Future<Output = CheckResult>) {
     let phases = phases.map(|result| checker.check(|_| result));
     simulation.block_on(select(Box::pin(phases), Box::pin(checker.wait_for_violation())));
@@ -126,6 +143,7 @@ pub fn run_schedule(seed: u64) -> Report {
     let (checker, trace_hash) = match is_restore_schedule(seed) {
         true => run_restore_schedule(&simulation),
         false if is_resave_schedule(seed) => run_resave_schedule(&simulation),
+        false if is_placement_schedule(seed) => run_placement_schedule(&simulation),
         false => run_fault_schedule(&simulation),
     };
     checker.add_count("messages", simulation.get_message_count());

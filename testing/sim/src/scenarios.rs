@@ -25,6 +25,7 @@ mod round_trips;
 mod save_to_read;
 mod shapefiles;
 mod slow_uplinks;
+mod surplus;
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -1,8 +1,9 @@
-//! Each peer's version, disk space and WAN traffic, for `status`, `peer list` and `df`. Nothing else depends on them.
+//! Each peer's version, disk space and WAN traffic, for `status`, `peer list`, `df` and the roster's capacities.
 //!
 //! Every peer reports to the same 3 servers, the collectors, so a total takes one request. journal/usage-reports.md
 //! has the alternatives.
 
+mod capacities;
 mod collector;
 mod report;
 
@@ -67,6 +68,9 @@ impl Usage {
         });
         usage.serve_requests();
         services.environment.spawn(usage.clone().send_reports());
+        if services.roster.get_topology().is_server(services.environment.peer_id) {
+            services.environment.spawn(usage.clone().record_capacities(services.membership.clone()));
+        }
         usage
     }
 

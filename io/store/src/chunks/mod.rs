@@ -310,6 +310,11 @@ impl ChunkStore {
         self.packs.find_location(id).is_some_and(|location| location.has_retention(retention))
     }
 
+    /// Returns the bytes of `id`, if it is on the disk.
+    pub fn get_length(&self, id: ObjectId) -> Option<u64> {
+        self.packs.find_location(id).map(|location| location.extent.length)
+    }
+
     /// Returns whether `id` was retained with `retention` and has not been released, even if its copy is damaged.
     pub fn has_retention(&self, retention: Retention, id: ObjectId) -> bool {
         self.packs.index.lock().get_location(id).is_some_and(|location| location.has_retention(retention))

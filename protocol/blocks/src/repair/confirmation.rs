@@ -20,7 +20,7 @@ use crate::repair::{PAGE_LENGTH, Repair};
 use crate::transfer::TreeWalk;
 
 /// Covers a server that reads the index pages of many large files from disk.
-const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(60);
+pub(crate) const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Asks which stripes of each tree the receiver retains for the version that names it.
 #[derive(Serialize, Deserialize)]

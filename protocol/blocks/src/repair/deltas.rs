@@ -79,7 +79,7 @@ impl Repair {
     pub(crate) async fn release_delta(&self, evaluated: &EvaluatedReference, view: &ServerView) -> bool {
         let reference = &evaluated.reference;
         let is_replicated = !view.lacks_replicas(&evaluated.state.holders, ServerView::is_confirmed);
-        if is_replicated && reference.stripes.0 == 0 {
+        if is_replicated && reference.stripes.0 == 0 && !self.block_service.is_monitoring(reference) {
             return self.release_reference(reference).await;
         }
         if is_replicated {

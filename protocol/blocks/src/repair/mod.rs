@@ -4,6 +4,7 @@
 //! needed (`collection`, `expiry`), asks the holders of the others (`confirmation`), has missing copies made (`replication`) and
 //! keeps a report (`replica_reports`). The old versions of a file with many then go to the `archive`, which later
 //! passes check as a whole. Between the regular passes, a `baseline` limits the work to the files that have changed.
+//! `surplus` releases the copies beyond the replicas, and `rebalancing` moves shares to emptier servers.
 
 mod adoption;
 mod archive;
@@ -22,12 +23,14 @@ mod missing_shares;
 mod object_search;
 mod passes;
 mod problems;
+mod rebalancing;
 mod replica_reports;
 mod replication;
 mod restarts;
 mod retention_states;
 mod scrub;
 mod server_view;
+mod surplus;
 mod sweep;
 #[cfg(test)]
 mod tests;
@@ -83,6 +86,7 @@ pub struct Repair {
     baseline: DiskMutex<Option<baseline::Baseline>>,
     /// Those on the disk of each server's last known boot.
     final_checkpoints: Mutex<BTreeMap<PeerId, checkpoints::Checkpoints>>,
+    surplus_queue: Mutex<surplus::SurplusQueue>,
 }
 
 impl Repair {
@@ -120,6 +124,7 @@ impl Repair {
             reported_files: Mutex::default(),
             baseline: DiskMutex::default(),
             final_checkpoints: Mutex::default(),
+            surplus_queue: Mutex::default(),
         });
         if repair.is_server() {
             repair.initialize_known_disks();
@@ -134,6 +139,8 @@ impl Repair {
             repair.environment.serve(&repair, Self::handle_checkpoint_request);
             repair.environment.serve(&repair, Self::handle_witness_request);
             repair.environment.serve(&repair, Self::handle_search_request);
+            repair.environment.serve(&repair, Self::handle_keep_request);
+            repair.environment.serve(&repair, Self::handle_retained_bytes_request);
             repair.serve_replica_reports();
             repair.serve_laptop_reports();
             let observer = Arc::downgrade(&repair);
@@ -142,7 +149,9 @@ impl Repair {
             }));
             let observer = Arc::downgrade(&repair);
             repair.block_service.set_reference_observer(Box::new(move |file_key| {
-                observer.upgrade().inspect(|repair| repair.reported_files.lock().insert(file_key));
+                let Some(repair) = observer.upgrade() else { return };
+                repair.reported_files.lock().insert(file_key);
+                repair.surplus_queue.lock().add_file(file_key, surplus::Reason::Written, repair.environment.get_time());
             }));
             let stop_state = repair.take_stop_state();
             if stop_state.as_ref().is_none_or(|state| state.has_pending_adoptions) {
@@ -152,6 +161,7 @@ impl Repair {
             repair.environment.spawn(repair.clone().run_passes());
             repair.environment.spawn(repair.clone().observe_servers());
             repair.environment.spawn(repair.clone().run_scrubs());
+            repair.environment.spawn(repair.clone().rebalance_continuously());
             repair.environment.spawn(repair.clone().watch_lost_files());
             repair.environment.spawn(repair.clone().watch_missing_shares());
         } else {

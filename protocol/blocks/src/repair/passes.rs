@@ -1,12 +1,13 @@
 //! Schedules and runs the passes over this server's replica references.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::{FutureExt, StreamExt, stream};
 use meshdrive_core::certificate::CertifiedRecord;
-use meshdrive_core::content::{Content, Holder, count_replicas};
+use meshdrive_core::content::{Content, Holder, StripeSet, count_replicas};
 use meshdrive_core::ids::FileKey;
 use meshdrive_core::record::LogId;
 use parking_lot::Mutex;
@@ -14,8 +15,9 @@ use parking_lot::Mutex;
 use crate::repair::baseline::Baseline;
 use crate::repair::history_search::HistoryIndexes;
 use crate::repair::replica_reports::{CompletedPass, PassReport};
-use crate::repair::retention_states::EvaluatedReference;
+use crate::repair::retention_states::{EvaluatedReference, UNCONFIRMED};
 use crate::repair::server_view::ServerView;
+use crate::repair::surplus::{Reason, add_move_target};
 use crate::repair::{PAGE_LENGTH, Repair};
 use crate::transfer::ReplicaReference;
 
@@ -60,6 +62,8 @@ pub(crate) struct Pass {
     pub report: Mutex<PassReport>,
     /// What a full pass has found so far.
     pub baseline: Option<Mutex<Baseline>>,
+    /// The files whose surplus copies are due for release.
+    pub surplus_files: BTreeMap<FileKey, Reason>,
 }
 
 /// Iterates over the pages that `list_page` reads on demand, each after the last replica reference of the previous one.
@@ -131,6 +135,7 @@ impl Repair {
                 continue;
             } else if is_repetition && (!is_due || start_time < pause_end_time) {
                 self.evaluate_grown_file(&view).await;
+                self.release_due_surplus().await;
                 continue;
             }
             repetition_count = if is_repetition { repetition_count + 1 } else { 0 };
@@ -187,10 +192,7 @@ impl Repair {
         self.collect_changed_files();
         let settled_deficit_count = self.baseline.lock().as_ref()?.count_deficits(view)?;
         let changed_files = self.baseline.lock().as_ref()?.list_changed_files();
-        let mut page_count = 0;
-        let references = changed_files.into_iter().flat_map(|file_key| self.iterate_file_pages(file_key));
-        let pages = stream::iter(references.flatten()).boxed().chunks(PAGE_LENGTH).inspect(|_| page_count += 1);
-        pages.for_each_concurrent(CONCURRENT_PAGES, |page| self.process_page(page, false, pass)).await;
+        let page_count = self.process_files(changed_files, pass).await;
         if self.store.get_health().is_nearly_full() {
             self.sweep_objects().await;
         }
@@ -198,6 +200,15 @@ impl Repair {
         let count = &mut pass.report.lock().under_replicated_count;
         *count = settled_deficit_count.max(*count) + archived_deficit_count;
         Some(page_count)
+    }
+
+    /// Processes the replica references of `file_keys` that are not archived, and returns the number of their pages.
+    pub(crate) async fn process_files(&self, file_keys: Vec<FileKey>, pass: &Pass) -> u64 {
+        let mut page_count = 0;
+        let references = file_keys.into_iter().flat_map(|file_key| self.iterate_file_pages(file_key));
+        let pages = stream::iter(references.flatten()).boxed().chunks(PAGE_LENGTH).inspect(|_| page_count += 1);
+        pages.for_each_concurrent(CONCURRENT_PAGES, |page| self.process_page(page, false, pass)).await;
+        page_count
     }
 
     pub(crate) fn iterate_file_pages(&self, file_key: FileKey) -> impl Iterator<Item = Vec<ReplicaReference>> {
@@ -297,6 +308,7 @@ impl Repair {
         self.record_progress(reference_count - retained.len());
         let is_audited =
             |evaluated: &EvaluatedReference| view.is_retired() || is_audited && !self.expires_soon(evaluated);
+        retained.iter_mut().for_each(|evaluated| add_move_target(evaluated, &pass.surplus_files));
         self.confirm_holders(&mut retained, view, pass.checks_local_copies, is_audited).await;
         self.search_unknown_holders(&mut retained, view).await;
         stream::iter(&mut retained)
@@ -317,6 +329,7 @@ impl Repair {
                 }
             }
         }
+        self.release_surplus(&mut retained, &pass.surplus_files, view).await;
         self.archive_references(&retained, view).await;
         pass.report.lock().unevaluated_count += unevaluated_count;
         pass.report.lock().draining_count += usable_receipt_count as u64;
@@ -328,12 +341,11 @@ impl Repair {
     /// for it.
     pub(crate) fn is_stable(&self, evaluated: &EvaluatedReference, view: &ServerView) -> bool {
         let holders = &evaluated.state.holders;
-        evaluated.reference.stripes.0 != 0
+        (evaluated.reference.stripes.0 != 0 || self.block_service.is_monitoring(&evaluated.reference))
             && evaluated.intended_holders.is_none()
             && self.is_local_copy_complete(evaluated)
             && !view.has_draining_holder(holders)
-            && !view.lacks_replicas(holders, ServerView::is_confirmed)
-            && !view.lacks_sites(holders)
+            && view.is_replicated(holders)
     }
 
     /// Returns whether other holders may have released the tree already, because they saw it superseded earlier.
@@ -363,7 +375,13 @@ impl Repair {
     /// Releases the replica references that are no longer needed, and returns those of retained versions.
     async fn release_references(&self, references: Vec<EvaluatedReference>, pass: &Pass) -> Vec<EvaluatedReference> {
         let mut retained = Vec::new();
-        for evaluated in references {
+        for mut evaluated in references {
+            if evaluated.state.version != evaluated.stored_version
+                && self.block_service.is_monitoring(&evaluated.reference)
+            {
+                // A record may name servers that have released their copies too, and count this one.
+                evaluated.state.holders.iter_mut().for_each(|holder| holder.boot_id = UNCONFIRMED);
+            }
             if evaluated.is_releasable {
                 self.release_reference(&evaluated.reference).await;
             } else if evaluated.state.version > 0 && !self.is_expired(&evaluated) {
@@ -390,14 +408,17 @@ impl Repair {
     fn count_deficits(&self, evaluated: &EvaluatedReference, view: &ServerView, report: &mut PassReport) {
         let holders = &evaluated.state.holders;
         let lacks_replicas = view.lacks_replicas(holders, ServerView::is_confirmed);
-        let has_deficit = lacks_replicas || view.lacks_sites(holders);
+        let has_deficit = !view.is_replicated(holders);
         report.under_replicated_count += u64::from(has_deficit && !evaluated.state.has_expired_elsewhere(view));
         // A tree that is lost already does not hold up a removal.
         let is_source = |holder: &Holder| view.is_expected(holder) || view.get_boot_id(holder.peer).is_some();
         let is_draining = view.has_draining_holder(holders) || view.is_retired() && evaluated.reference.stripes.0 == 0;
         report.draining_count += u64::from(lacks_replicas && is_draining && count_replicas(holders, is_source) > 0);
         report.damaged_count += u64::from(!view.is_retired() && !self.is_local_copy_complete(evaluated));
-        let lost_stripes = evaluated.reference.stripes.0 & !view.find_source_stripes(holders).0;
+        // The record may count only servers that have released their copies.
+        let is_monitoring = self.block_service.is_monitoring(&evaluated.reference);
+        let stripes = if is_monitoring { StripeSet::ALL } else { evaluated.reference.stripes };
+        let lost_stripes = stripes.0 & !view.find_source_stripes(holders).0;
         report.lost_count += u64::from(evaluated.is_newest && lost_stripes != 0);
     }
 }

@@ -87,7 +87,8 @@ impl Repair {
             return Vec::new();
         }
         let confirmed = Placement::from_holders(holders.iter().filter(|holder| view.is_confirmed(holder)));
-        let planned = self.block_service.plan_repair(evaluated.reference.file_key, confirmed.clone(), excluded);
+        let ReplicaReference { file_key, root, .. } = evaluated.reference;
+        let planned = self.block_service.plan_repair(file_key, root, confirmed.clone(), excluded);
         let select_addition = |Assignment { peer, stripes: planned_stripes }| {
             let (old_stripes, share) = (confirmed.get_stripes(peer).0, planned_stripes.0 & stripes.0);
             (share & !old_stripes != 0).then_some(Assignment { peer, stripes: StripeSet(share | old_stripes) })
@@ -96,7 +97,11 @@ impl Repair {
     }
 
     /// Adds the servers that make their copies to the holders, and returns those that answer with a failure.
-    async fn request_copies(&self, evaluated: &mut EvaluatedReference, assignments: &[Assignment]) -> Vec<PeerId> {
+    pub(crate) async fn request_copies(
+        &self,
+        evaluated: &mut EvaluatedReference,
+        assignments: &[Assignment],
+    ) -> Vec<PeerId> {
         self.request_copies_from(evaluated, assignments, evaluated.state.holders.clone()).await
     }
 

@@ -86,6 +86,8 @@ pub(crate) struct EvaluatedReference {
     pub state: RetentionState,
     /// The value that needs no write: the stored one, or one that follows from the file's head alone.
     pub unchanged_state: RetentionState,
+    /// The version in the stored state.
+    pub stored_version: Version,
     /// Whether the tree is the file's newest version.
     pub is_newest: bool,
     /// The holders in the file's head, if that is an unsettled intent that names the tree.
@@ -148,6 +150,7 @@ impl RetentionStateTable {
         let unchanged_state = state.clone();
         EvaluatedReference {
             reference,
+            stored_version: state.version,
             state,
             unchanged_state,
             is_newest: false,
@@ -159,7 +162,14 @@ impl RetentionStateTable {
     }
 
     pub fn store_retention_state(&self, evaluated: &EvaluatedReference) {
-        if evaluated.state != evaluated.unchanged_state && self.is_current(evaluated) {
+        if evaluated.state != evaluated.unchanged_state {
+            self.write_retention_state(evaluated);
+        }
+    }
+
+    /// Like [`Self::store_retention_state`], also if the state seems unchanged.
+    pub fn write_retention_state(&self, evaluated: &EvaluatedReference) {
+        if self.is_current(evaluated) {
             self.environment.database.put_value(RETENTION_STATES, build_key(&evaluated.reference), &evaluated.state);
         }
     }

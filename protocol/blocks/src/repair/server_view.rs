@@ -98,6 +98,11 @@ impl ServerView {
         self.has_several_sites && count_replicas(&sites, |_| true) < 2
     }
 
+    /// Returns whether the confirmed `holders` are enough. Repair copies until that holds, and no release may end it.
+    pub fn is_replicated(&self, holders: &[Holder]) -> bool {
+        !self.lacks_replicas(holders, Self::is_confirmed) && !self.lacks_sites(holders)
+    }
+
     /// Returns the stripes that the live ones of `holders` have confirmed, even if they are draining.
     pub fn find_source_stripes(&self, holders: &[Holder]) -> StripeSet {
         let sources = holders.iter().filter(|holder| self.get_boot_id(holder.peer) == Some(holder.boot_id));

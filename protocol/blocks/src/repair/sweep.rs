@@ -37,6 +37,11 @@ impl Repair {
         self.environment.database.put_value(SWEEP_REQUEST, [], &());
     }
 
+    pub(crate) fn is_sweep_requested(&self) -> bool {
+        self.environment.database.get(SWEEP_REQUEST, &[]).is_some()
+            || self.block_service.iterate_released_trees().next().is_some()
+    }
+
     fn is_sweep_due(&self) -> bool {
         let last_end: Duration = self.environment.database.get_value(LAST_SWEEP, &[]).unwrap_or_default();
         let pause = PAUSE_PER_ARCHIVED_REFERENCE * u32::try_from(self.count_archived_references()).unwrap_or(u32::MAX);
@@ -51,7 +56,7 @@ impl Repair {
             self.environment.database.put_value(LAST_SWEEP, [], &self.retention_states.get_uptime());
         }
         let mut is_full = self.environment.database.get(SWEEP_REQUEST, &[]).is_some();
-        if !is_full && self.block_service.iterate_released_trees().next().is_none()
+        if !self.is_sweep_requested()
             || self.store.has_imported_replicas()
             || self.has_pending_adoptions()
             || !self.is_sweep_due()

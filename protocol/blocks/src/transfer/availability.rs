@@ -8,7 +8,7 @@ use async_trait::async_trait;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use hashlink::LruCache;
-use meshdrive_core::content::{Availability, Content, Holder, REPLICA_COUNT, StripeSet, TreeRoot};
+use meshdrive_core::content::{Availability, Content, Holder, REPLICA_COUNT, StripeSet, TreeRoot, count_replicas};
 use meshdrive_core::environment::MonotonicTime;
 use meshdrive_core::ids::{FileKey, PeerId};
 use parking_lot::Mutex;
@@ -105,9 +105,23 @@ impl BlockService {
         missing.0 == 0 || missing.0 & !self.find_local_stripes(content.root).await.0 == 0
     }
 
+    /// Like [`Self::is_readable`], but receipts count only if 3 are valid. A server that has released its copy outlasts the
+    /// loss of the others.
+    pub async fn is_safely_readable(&self, file_key: FileKey, content: &Content) -> bool {
+        let is_valid = |holder: &Holder| self.liveness.get_boot_id(holder.peer) == Some(holder.boot_id);
+        self.is_delta_available(content)
+            || count_replicas(&content.list_tree_holders(), is_valid) >= REPLICA_COUNT
+            || self.is_readable(file_key, &Content { root: content.root, holders: Vec::new() }).await
+    }
+
     /// Returns whether live servers retain every stripe of `content`. This peer's cache does not count.
     pub async fn is_served(&self, file_key: FileKey, content: &Content, timeout: Duration) -> bool {
-        let mut queries = [self.build_query(file_key, content)];
+        let likely_holders =
+            content.holders.iter().map(|holder| holder.peer).filter(|&peer| self.liveness.is_live(peer));
+        let query =
+            Query { tree: (file_key, content.root), missing: StripeSet::ALL, likely_holders: likely_holders.collect() };
+        // No server has the whole tree of a new delta. Otherwise a receipt may be that of a released copy.
+        let mut queries = [if content.has_delta() { self.build_query(file_key, content) } else { query }];
         queries[0].missing.0 &= !self.find_retained_stripes(file_key, content.root).await.0;
         self.resolve_queries(&mut queries, timeout).await;
         queries[0].is_resolved()

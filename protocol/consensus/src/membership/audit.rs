@@ -102,6 +102,7 @@ fn describe_change(roster: &Roster, change: &RosterChange) -> Option<(&'static s
         | RosterChange::BeginGenerations(_)
         | RosterChange::CompleteGenerations(_)
         | RosterChange::SuspendAttesters(_)
+        | RosterChange::SetCapacities(_)
         | RosterChange::ReclassifySites(_) => {
             return None;
         }

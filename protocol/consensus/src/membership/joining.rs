@@ -105,6 +105,14 @@ impl Membership {
         self.commit_change(BACKGROUND_TIMEOUT, build_change).await.map(drop)
     }
 
+    /// Records the `capacities` of the servers, in ascending order of their IDs, unless the roster has similar ratios.
+    pub async fn set_capacities(&self, capacities: &[(meshdrive_core::ids::PeerId, u64)]) -> DriveResult<()> {
+        let build_change = |roster: &Roster| {
+            Ok(roster.capacities.is_outdated(capacities).then(|| RosterChange::SetCapacities(capacities.to_vec())))
+        };
+        self.commit_change(BACKGROUND_TIMEOUT, build_change).await.map(drop)
+    }
+
     /// Adds the peer of `request` to the roster, unless it is there already.
     pub async fn enrol_peer(&self, request: JoinRequest) -> DriveResult<()> {
         let roster = self.roster.get_roster();

@@ -158,6 +158,8 @@ declare_methods! {
     907 WITNESS_EXPIRY: Servers,
     908 SEARCH_OBJECTS: Writers,
     950 LIST_FINAL_CHECKPOINTS: Servers,
+    960 KEEP_REPLICAS: Servers,
+    961 GET_RETAINED_BYTES: Servers,
 
     // drive and node
     1000 FORWARD_APPEND: Writers,

@@ -24,7 +24,11 @@ impl Resaver {
         for entry in entries.chain(self.metadata_reader.list_held_entries(file_key)) {
             let Ok(later) = self.namespace.open_version(file_key, entry) else { continue };
             let is_readable = async || match &later.entry.content {
-                Some(content) => self.block_service.is_readable(file_key, content).await,
+                Some(content) => {
+                    let mut content = content.clone();
+                    self.heads.resolve_holders(file_key, &mut content);
+                    self.block_service.is_readable(file_key, &content).await
+                }
                 None => true,
             };
             if later.supersedes(version) && is_readable().await {

@@ -214,7 +214,7 @@ impl ContentCopier for Uploader {
     }
 
     async fn is_readable(&self, file_key: FileKey, content: &Content) -> bool {
-        self.block_service.is_readable(file_key, content).await
+        self.block_service.is_safely_readable(file_key, content).await
     }
 
     async fn confirm_absence(&self, file_key: FileKey, content: &Content) -> Option<Vec<PeerId>> {

@@ -69,6 +69,13 @@ pub(crate) fn check_change(
             require!(usize::from(site.0) < roster.sites.len(), Invalid, "site {site} does not exist");
             Ok(())
         }
+        RosterChange::SetCapacities(capacities) => {
+            require!(is_server(roster, writer), Forbidden, "only a server records capacities");
+            let is_valid = capacities.is_sorted_by(|left, right| left.0 < right.0)
+                && capacities.iter().all(|&(server, _)| is_server(roster, server));
+            require!(is_valid, Invalid, "capacities must name servers in ascending order, but are {capacities:?}");
+            Ok(())
+        }
         RosterChange::ReclassifySites(classes) => {
             require!(is_server(roster, writer), Forbidden, "only a server measures links");
             for &(site, _) in classes {

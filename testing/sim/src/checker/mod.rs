@@ -26,6 +26,7 @@ use parking_lot::{Mutex, MutexGuard};
 pub use self::ballots::{Promise, Responder};
 pub use self::bytes::Effect;
 pub use self::paths::CallStart;
+pub use self::replicas::count_copies;
 pub use self::requests::Preconditions;
 
 /// A property that every schedule must have.
@@ -79,6 +80,9 @@ pub enum Rule {
     CountedHoldersHaveContent,
     /// When a drained server is removed, the newest versions that it holds are on 3 other hosts.
     DrainsKeepReplicas,
+    /// Releases, moves and drains leave each retained version on 3 servers at 2 sites, less the disks that were lost since
+    /// `status` was last clean.
+    ReleasesKeepReplicas,
     /// A read returns the bytes that the decided writes produce.
     ReadsReturnSavedBytes,
     /// P3: a version is returned only if the peer can decrypt it and its content is available.

@@ -22,6 +22,7 @@ use crate::plan::MAX_CLOCK_RATE;
 /// The replica references that passes visit, and the archived ones.
 const REFERENCE_TABLES: [Table; 2] = [Table(60), Table(62)];
 const DELTAS: Table = Table(61);
+const RELEASED_SHARES: Table = Table(160);
 
 /// The pack, offset, length and retention bits of an object.
 type Location = (u64, usize, usize, u8);
@@ -46,7 +47,7 @@ pub struct Replicas {
 }
 
 /// Counts the distinct `copies` of the stripe that has the fewest.
-fn count_copies<T: Ord>(copies: &[(T, StripeSet)]) -> usize {
+pub fn count_copies<T: Ord>(copies: &[(T, StripeSet)]) -> usize {
     let count_stripe = |stripe| {
         copies
             .iter()
@@ -115,12 +116,29 @@ impl Model {
 
     /// Returns the stripes of `root` that `peer` would have as replicas, under a replica reference for `file_key`,
     /// after a power loss.
-    fn find_held_stripes(&self, peer: PeerId, file_key: FileKey, root: TreeRoot) -> StripeSet {
+    pub fn find_held_stripes(&self, peer: PeerId, file_key: FileKey, root: TreeRoot) -> StripeSet {
         let Some(row) = self.find_reference_row(peer, &encode_reference_key(file_key, root)) else {
             return StripeSet(0);
         };
         let reference: ReplicaReference = decode(&row).expect("the row is a hold");
         StripeSet(reference.stripes.0 & self.find_retained_stripes(peer, root, Retention::Replica).0)
+    }
+
+    /// Returns whether `peer` has released its share of `root` as a surplus, and still has a replica reference.
+    pub fn has_released(&self, peer: PeerId, file_key: FileKey, root: TreeRoot) -> bool {
+        let key = encode_reference_key(file_key, root);
+        self.world.get_durable_value(peer, RELEASED_SHARES, &key).and(self.find_reference_row(peer, &key)).is_some()
+    }
+
+    /// Returns whether `peer` has released its share of `root`, and 3 servers have the tree or have lost their disks.
+    fn has_released_surplus(&self, peer: PeerId, file_key: FileKey, root: TreeRoot) -> bool {
+        let find_stripes = |server| match self.has_lost_disk(server, Duration::ZERO) {
+            true => StripeSet::ALL,
+            false => self.find_held_stripes(server, file_key, root),
+        };
+        self.has_released(peer, file_key, root)
+            && count_copies(&Vec::from_iter(self.peers.iter().map(|&server| (server, find_stripes(server)))))
+                >= REPLICA_COUNT
     }
 
     /// Returns the objects of the delta of `root` that `peer` has promised to keep.
@@ -191,7 +209,8 @@ impl Model {
             };
             ensure!(
                 content.has_delta() && has_delta()
-                    || self.find_held_stripes(acceptor, file_key, root) == StripeSet::ALL,
+                    || self.find_held_stripes(acceptor, file_key, root) == StripeSet::ALL
+                    || self.has_released_surplus(acceptor, file_key, root),
                 VotersHoldContent,
                 "peer {acceptor} has a vote in slot {} of {file_key:?} without tree {}",
                 record.slot,
@@ -219,10 +238,12 @@ impl Model {
         }
     }
 
-    /// Returns whether `holder` lacks a part of `root` although it has kept its disk since the run that it names.
+    /// Returns whether `holder` lacks a part of `root` although it has kept its disk since the run that it names, and
+    /// its copy was no surplus.
     fn breaks_receipt(&self, Holder { peer, boot_id, stripes }: Holder, file_key: FileKey, root: TreeRoot) -> bool {
         self.replicas.boot_ids.get(&peer).is_some_and(|boot_ids| boot_ids.contains(&boot_id))
             && stripes.0 & !self.find_held_stripes(peer, file_key, root).0 != 0
+            && !self.has_released_surplus(peer, file_key, root)
     }
 
     /// Checks the holders with which the visibility filter of `peer` asks for `content`, if that is the file's newest

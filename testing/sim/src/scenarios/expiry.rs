@@ -57,6 +57,9 @@ fn version_stays_expired_with_two_servers_down_and_a_longer_retention() {
 /// Releases the first version of `file_key` on every server with no record of that, and keeps caches from serving it.
 fn discard_first_version(simulation: &Simulation, cluster: &Cluster, file_key: FileKey) {
     simulation.run_for(Duration::from_secs(1));
+    // A pass that is running would restore the replica references from the caches.
+    let methods = [Method::FETCH_OBJECTS, Method::REQUEST_RECEIPT, Method::COPY_REPLICA];
+    deliver_only(simulation, move |message| !methods.contains(&message.method));
     let root = cluster.checker.lock_model().get_entry(file_key, 1).unwrap().content.as_ref().unwrap().root;
     for server in (0..LAPTOP.0).map(PeerId) {
         let block_service = &cluster.get_services(server).unwrap().block_service;
@@ -64,7 +67,6 @@ fn discard_first_version(simulation: &Simulation, cluster: &Cluster, file_key: F
             assert!(simulation.block_on(block_service.release_reference(&reference)));
         }
     }
-    deliver_only(simulation, |message| ![Method::FETCH_OBJECTS, Method::REQUEST_RECEIPT].contains(&message.method));
 }
 
 #[test]

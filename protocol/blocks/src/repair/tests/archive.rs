@@ -53,6 +53,7 @@ impl Cluster {
         for content in self.list_contents(file_key, last_version + 1 - count..=last_version) {
             for server in list_other_servers(&content) {
                 let block_service = &self.get_repair(server).block_service;
+                block_service.unarchive_reference(file_key, content.root);
                 if let Some(reference) = block_service.get_reference(file_key, content.root) {
                     assert!(self.simulation.block_on(block_service.release_reference(&reference)));
                     self.get_repair(server).request_sweep();

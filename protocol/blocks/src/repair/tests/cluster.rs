@@ -163,6 +163,11 @@ impl Cluster {
         let prepared = self.simulation.block_on(builder.build_content(None, 1, 0)).unwrap();
         self.simulation.run_for(Duration::from_millis(200));
         let content = prepared.content.as_ref().unwrap();
+        if content.holders.len() > 3 {
+            // The first receipts were all from one site.
+            (0..WRITER.0).for_each(|server| self.drop_replica(PeerId(server), file_key, content.root));
+            return self.prepare_content(file_key);
+        }
         assert_eq!(content.holders.len(), 3);
         list_other_servers(content).into_iter().for_each(|server| self.drop_replica(server, file_key, content.root));
         prepared

@@ -197,8 +197,11 @@ impl Drive {
         self.assert_replicated(root);
         for repair in self.iterate_servers() {
             let references = repair.block_service.list_references(None, 100);
+            let is_delta = |reference: &ReplicaReference| {
+                reference.stripes.0 == 0 && !repair.block_service.is_monitoring(reference)
+            };
             assert!(
-                references.iter().all(|reference| reference.root == root && reference.stripes.0 != 0),
+                references.iter().all(|reference| reference.root == root && !is_delta(reference)),
                 "{references:?}"
             );
             assert_eq!(repair.block_service.get_delta(self.file_key, root), None);

@@ -181,13 +181,12 @@ fn mutated_requests_cause_no_panic_and_release_no_replica() {
     simulation.crash_peer(cluster.list_running_holders(file_key)[0]);
     simulation.run_for(Duration::from_secs(60));
     simulation.clear_message_filter();
-    assert_eq!(requests.lock().keys().copied().collect::<Vec<_>>(), [900, 901, 903, 904]);
+    assert_eq!(requests.lock().keys().copied().take(4).collect::<Vec<_>>(), [900, 901, 903, 904]);
 
     let holders: Vec<_> =
         cluster.list_running_holders(file_key).iter().map(|peer| &cluster.peers[peer.0 as usize].0).collect();
-    let get_retained_bytes =
-        || holders.iter().map(|holder| holder.store.get_usage().retained_bytes).collect::<Vec<_>>();
-    let expected_bytes = get_retained_bytes();
+    let references = holders.iter().flat_map(|holder| holder.iterate_reference_pages().flatten());
+    let roots = Vec::from_iter(references.map(|reference| reference.root));
     for messages in requests.lock().values() {
         for _ in 0..MUTATIONS_PER_METHOD {
             let Message { method, payload, .. } = &messages[simulation.generate_range(0..messages.len())];
@@ -197,11 +196,12 @@ fn mutated_requests_cause_no_panic_and_release_no_replica() {
         }
     }
     simulation.run_for(Duration::from_secs(60));
-    for holder in &holders {
+    for (holder, _) in cluster.peers.iter().filter(|(repair, _)| simulation.is_running(repair.environment.peer_id)) {
         holder.request_sweep();
         simulation.block_on(holder.run_pass(&Pass { checks_local_copies: true, ..Pass::default() }));
     }
-    assert_eq!(get_retained_bytes(), expected_bytes);
+    // A request for a copy can add a surplus, of which any holder may release its own.
+    assert!(roots.iter().all(|&root| cluster.count_retaining_hosts(root) >= meshdrive_core::content::REPLICA_COUNT));
 }
 
 #[test]

@@ -38,7 +38,12 @@ impl BlockService {
         timeout: Duration,
     ) -> Result<(), ContentError> {
         let origin = Origin { file_key, root: Some(root), placement: sources, writer: None };
-        self.sync_share(origin, root, stripes, timeout).await
+        let fetcher = Fetcher {
+            priority: Priority::Bulk,
+            tolerance: Tolerance::High,
+            ..Fetcher::for_holder(self, origin, timeout)
+        };
+        self.complete_acquisition(Acquisition::begin(self, file_key, root, stripes)?, fetcher, root, stripes).await
     }
 
     /// Like [`Self::acquire_reference`], for a share whose objects the store retains already. A retired server does that
@@ -52,19 +57,29 @@ impl BlockService {
     ) -> Result<(), ContentError> {
         let acquisition = Acquisition::begin_with_policy(self, file_key, root, stripes, RetirementPolicy::Allow)?;
         let origin = Origin { file_key, root: Some(root), placement: Placement::default(), writer: None };
-        self.complete_acquisition(acquisition, origin, root, stripes, timeout).await
+        self.complete_acquisition(acquisition, Fetcher::for_holder(self, origin, timeout), root, stripes).await
     }
 
     /// Returns the live servers of `placement` that may hold replicas, with more servers outside `excluded` added
     /// until each stripe has 3 valid holders or no server is left.
-    pub fn plan_repair(&self, file_key: FileKey, mut placement: Placement, excluded: &BTreeSet<PeerId>) -> Placement {
+    pub fn plan_repair(
+        &self,
+        file_key: FileKey,
+        root: TreeRoot,
+        mut placement: Placement,
+        excluded: &BTreeSet<PeerId>,
+    ) -> Placement {
         let topology = self.get_topology();
         // A site whose servers have all refused must not prevent a third copy at another.
         let get_health = |server| match excluded.contains(&server) {
             true => Health::Down,
-            false => self.get_holder_health(server, Tolerance::High),
+            false => match self.get_holder_health(server, Tolerance::High) {
+                // A target whose link is full of copies answers pings late. Avoiding it would have them made twice.
+                Health::Suspect if !self.has_impaired_disk(server) => Health::Responsive,
+                health => health,
+            },
         };
-        let planner = Planner::new(&topology, file_key, None, &get_health);
+        let planner = Planner::for_repair(&topology, file_key, root, &get_health);
         let is_striped = placement.is_striped();
         planner.remove_ineligible(&mut placement);
         planner.fill_placement(&mut placement, REPLICA_COUNT, is_striped, excluded);
@@ -80,18 +95,16 @@ impl BlockService {
         timeout: Duration,
     ) -> Result<(), ContentError> {
         let acquisition = Acquisition::begin(self, origin.file_key, root, stripes)?;
-        self.complete_acquisition(acquisition, origin, root, stripes, timeout).await
+        self.complete_acquisition(acquisition, Fetcher::for_holder(self, origin, timeout), root, stripes).await
     }
 
     async fn complete_acquisition(
         self: &Arc<Self>,
         acquisition: Acquisition<'_>,
-        origin: Origin,
+        fetcher: Fetcher,
         root: TreeRoot,
         stripes: StripeSet,
-        timeout: Duration,
     ) -> Result<(), ContentError> {
-        let fetcher = Fetcher::for_holder(self, origin, timeout);
         let walk = TreeWalk::new(root, acquisition.known_root);
         let mut objects = self.fetch_index(&fetcher, walk, |subtree| acquisition.is_retained(subtree)).await?;
         objects.retain(|&object| is_in_share(object, stripes));
@@ -139,6 +152,7 @@ impl BlockService {
     pub(crate) async fn top_up(&self, mut fetcher: Fetcher, ids: &[ObjectId]) -> Result<(), ContentError> {
         ids.iter().for_each(|&id| fetcher.protection.add(id));
         let missing: Vec<ObjectId> = ids.iter().copied().filter(|&id| !self.store.contains(id)).collect();
+        let is_repair = fetcher.is_for_holder && fetcher.priority == Priority::Bulk && !fetcher.is_page;
         let mut size = self.get_topology().roster.chunk_size;
         if fetcher.is_page {
             size = FULL_PAGE_BYTES;
@@ -149,6 +163,10 @@ impl BlockService {
             }
         }
         let objects: Vec<SizedObject> = missing.into_iter().map(|id| SizedObject { id, size }).collect();
-        fetcher.fetch_all(&objects, &|_| {}).await
+        if is_repair {
+            self.fetch_in_copy_window(&fetcher, &objects).await
+        } else {
+            fetcher.fetch_all(&objects, &|_| {}).await
+        }
     }
 }

@@ -2,6 +2,7 @@
 
 mod acquire;
 mod chain;
+mod copy_window;
 mod deltas;
 mod fragments;
 mod incoming_uploads;
@@ -30,4 +31,5 @@ pub struct HolderState {
     arrivals: votes::Arrivals,
     imports: fragments::Imports,
     recent_deltas: deltas::RecentDeltas,
+    copy_window: copy_window::CopyWindow,
 }

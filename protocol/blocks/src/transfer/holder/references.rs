@@ -1,7 +1,7 @@
 //! Replica references: the durable record of which trees this server keeps replicas of. They are the roots of garbage
 //! collection.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use hashlink::LruCache;
 use meshdrive_core::content::{StripeSet, TreeRoot};
@@ -18,6 +18,8 @@ const REFERENCES: Table = Table(60);
 /// Like [`REFERENCES`], for the replica references that repair need not visit until they are written again. A replica
 /// reference is in only one of them.
 const ARCHIVED_REFERENCES: Table = Table(62);
+/// Has a row for each replica reference whose share was released as a surplus.
+const RELEASED_SHARES: Table = Table(160);
 /// Files whose last synced tree is remembered, so that the receipt for an append checks only what changed.
 const MAX_SYNCED_TREES: usize = 4096;
 
@@ -30,7 +32,8 @@ pub struct ReplicaReference {
     pub file_key: FileKey,
     /// The tree.
     pub root: TreeRoot,
-    /// The union of the stripes of all receipts. A replica reference without stripes covers only a delta.
+    /// The union of the stripes of all receipts. A replica reference without stripes covers only a delta, or monitors the copies
+    /// of other servers.
     pub stripes: StripeSet,
     /// Drawn again before and after each receipt, so that a release can tell whether one was given meanwhile.
     pub nonce: u64,
@@ -55,6 +58,8 @@ pub struct ReferenceTracker {
     /// The replica references that running acquisitions write or build on, once for each use.
     busy_trees: Vec<(FileKey, TreeRoot)>,
     acquisition_count: u64,
+    /// The shares that may be released, because this server has given no statement about them since.
+    pub marked_shares: BTreeSet<(FileKey, TreeRoot)>,
     /// By the number of a running acquisition, the objects that it is about to retain.
     incoming_ids: BTreeMap<u64, Vec<ObjectId>>,
     pub retention: RetentionCache,
@@ -67,6 +72,7 @@ impl Default for ReferenceTracker {
             synced_trees: LruCache::new(MAX_SYNCED_TREES),
             busy_trees: Vec::new(),
             acquisition_count: 0,
+            marked_shares: BTreeSet::new(),
             incoming_ids: BTreeMap::new(),
             retention: RetentionCache::default(),
             observer: Box::new(drop),
@@ -291,20 +297,61 @@ impl BlockService {
     pub async fn release_reference(&self, reference: &ReplicaReference) -> bool {
         let _guard = self.holder.sweep_lock.lock().await;
         let mut reference_tracker = self.holder.reference_tracker.lock();
+        let is_unused = self.prepare_release(&mut reference_tracker, reference);
+        if is_unused {
+            let (mut batch, key) = (WriteBatch::default(), encode_key(reference.file_key, reference.root));
+            batch.delete(RELEASED_SHARES, key.clone());
+            batch.delete(REFERENCES, key);
+            self.queue_released_share(&mut batch, reference);
+            self.environment.database.write(batch);
+            self.release_delta(reference);
+        }
+        is_unused
+    }
+
+    /// Begins the release of the share of `reference`. It must precede the requests to the other holders.
+    pub fn mark_share(&self, reference: &ReplicaReference) {
+        self.holder.reference_tracker.lock().marked_shares.insert((reference.file_key, reference.root));
+    }
+
+    /// Ends what [`Self::mark_share`] has begun, without a release.
+    pub fn unmark_share(&self, reference: &ReplicaReference) {
+        self.holder.reference_tracker.lock().marked_shares.remove(&(reference.file_key, reference.root));
+    }
+
+    /// Like [`Self::release_reference`], but keeps `reference` without stripes. It also fails if this server has given a
+    /// statement about the tree since [`Self::mark_share`].
+    pub async fn release_share(&self, reference: &ReplicaReference) -> bool {
+        let _guard = self.holder.sweep_lock.lock().await;
+        let mut reference_tracker = self.holder.reference_tracker.lock();
+        let is_marked = reference_tracker.marked_shares.remove(&(reference.file_key, reference.root));
+        let is_released = is_marked && self.prepare_release(&mut reference_tracker, reference);
+        if is_released {
+            let (mut batch, key) = (WriteBatch::default(), encode_key(reference.file_key, reference.root));
+            batch.put(RELEASED_SHARES, key.clone(), &());
+            self.queue_released_share(&mut batch, reference);
+            batch.put(REFERENCES, key, &ReplicaReference { stripes: StripeSet::default(), ..*reference });
+            self.environment.database.write(batch);
+        }
+        is_released
+    }
+
+    /// Returns whether this server has released its share of `reference`, and only monitors the other copies.
+    pub fn is_monitoring(&self, reference: &ReplicaReference) -> bool {
+        reference.stripes.0 == 0
+            && self.environment.database.get(RELEASED_SHARES, &encode_key(reference.file_key, reference.root)).is_some()
+    }
+
+    /// Returns false if a receipt for `reference` has begun or been given since it was read. Otherwise no later receipt
+    /// builds on its tree.
+    fn prepare_release(&self, reference_tracker: &mut ReferenceTracker, reference: &ReplicaReference) -> bool {
         let is_unused = !reference_tracker.busy_trees.contains(&(reference.file_key, reference.root))
             && self
                 .find_reference(reference.file_key, reference.root, &[REFERENCES])
                 .is_some_and(|(_, stored)| stored == *reference);
-        if is_unused {
-            if reference_tracker.synced_trees.peek(&reference.file_key).is_some_and(|tree| tree.root == reference.root)
-            {
-                reference_tracker.synced_trees.remove(&reference.file_key);
-            }
-            let mut batch = WriteBatch::default();
-            batch.delete(REFERENCES, encode_key(reference.file_key, reference.root));
-            self.queue_released_share(&mut batch, reference);
-            self.environment.database.write(batch);
-            self.release_delta(reference);
+        let synced_trees = &mut reference_tracker.synced_trees;
+        if is_unused && synced_trees.peek(&reference.file_key).is_some_and(|tree| tree.root == reference.root) {
+            synced_trees.remove(&reference.file_key);
         }
         is_unused
     }

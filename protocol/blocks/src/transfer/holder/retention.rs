@@ -87,10 +87,14 @@ impl RetentionCache {
 
 impl BlockService {
     /// Returns the stripes of `root` that this server has a replica reference on for `file_key`, and retains
-    /// completely.
+    /// completely. It cancels a release of that share that has begun.
     pub async fn find_retained_stripes(&self, file_key: FileKey, root: TreeRoot) -> StripeSet {
         // If the replica reference is released and swept during the check, `epoch` keeps the result out of the cache.
-        let epoch = self.holder.reference_tracker.lock().retention.refresh_epoch(self.store.get_corrupt_count());
+        let epoch = {
+            let mut reference_tracker = self.holder.reference_tracker.lock();
+            reference_tracker.marked_shares.remove(&(file_key, root));
+            reference_tracker.retention.refresh_epoch(self.store.get_corrupt_count())
+        };
         let Some(reference) = self.get_reference(file_key, root) else { return StripeSet::default() };
         let stripes = self.check_subtree(file_key, root, reference.stripes, epoch).await;
         tokio::task::consume_budget().await;

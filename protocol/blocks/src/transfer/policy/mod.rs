@@ -2,11 +2,13 @@
 
 pub mod broadcast;
 pub mod forest;
+pub mod keepers;
 pub mod placement;
 pub mod sources;
 #[cfg(test)]
 mod tests;
 pub mod tracker;
+pub mod weights;
 pub mod window;
 
 /// The most bytes of a *short* save. It overtakes longer ones, and needs no memory reservation.

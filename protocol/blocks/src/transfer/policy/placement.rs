@@ -1,16 +1,19 @@
 //! Which servers hold which stripes of a content tree.
 
-use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use meshdrive_core::content::{Holder, REPLICA_COUNT, StripeSet, TreeRoot};
-use meshdrive_core::ids::{FileKey, PeerId, compute_rendezvous_weight};
+use meshdrive_core::ids::{FileKey, PeerId};
 use meshdrive_core::roster::{LinkClass, Peer};
 use meshdrive_core::topology::{Health, Topology};
 use serde::{Deserialize, Serialize};
 
+use super::weights::{PlacementKey, compute_score};
+
 /// The most servers of one site that share a replica's stripes. Twelve holders keep a record under 1 KB.
 const STRIPE_WIDTH: usize = 4;
+/// Repair takes a site that has no copy yet if those have this many servers. Fewer would receive too much.
+const MIN_REPAIR_WIDTH: usize = 4;
 
 /// One server's share of a content tree: every index page, and the chunks in `stripes`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -93,8 +96,8 @@ impl Placement {
 struct Candidate<'a> {
     peer: &'a Peer,
     health: Health,
-    site_weight: u64,
-    /// Index among the candidates of the same site, in order of health and rendezvous weight.
+    site_score: u64,
+    /// Index among the candidates of the same site, in order of health and score.
     rank: usize,
 }
 
@@ -106,10 +109,12 @@ pub struct Planner<'a> {
     candidates: Vec<Candidate<'a>>,
     writer: Option<&'a Peer>,
     required_site_count: usize,
+    /// Ranks the servers for a repair.
+    repair_key: Option<PlacementKey>,
 }
 
 impl<'a> Planner<'a> {
-    /// Ranks the servers for `file_key`. Repair, which has no writer, passes `None` as `writer`.
+    /// Ranks the servers for `file_key`, in proportion to their capacities.
     pub fn new(
         topology: &'a Topology,
         file_key: FileKey,
@@ -118,14 +123,16 @@ impl<'a> Planner<'a> {
     ) -> Self {
         let servers = topology.iterate_servers().filter(|server| Some(server.id) != writer && !server.is_draining);
         let mut servers: Vec<_> = servers.map(|server| (server, get_health(server.id))).collect();
+        let get_capacity = |server: &Peer| topology.roster.capacities.get_bytes(server.id);
         servers.sort_by_cached_key(|(server, health)| {
-            (server.site, *health, Reverse(compute_rendezvous_weight(&file_key, &server.id)))
+            (server.site, *health, compute_score(&file_key, &server.id, get_capacity(server)))
         });
         let (mut candidates, mut site_count) = (Vec::new(), 0);
         for site_servers in servers.chunk_by(|left, right| left.0.site == right.0.site) {
-            let site_weight = compute_rendezvous_weight(&file_key, &("site", site_servers[0].0.site));
+            let capacity = site_servers.iter().map(|(server, _)| get_capacity(server)).fold(0, u64::saturating_add);
+            let site_score = compute_score(&file_key, &("site", site_servers[0].0.site), capacity);
             let ranked = site_servers.iter().enumerate();
-            candidates.extend(ranked.map(|(rank, &(peer, health))| Candidate { peer, health, site_weight, rank }));
+            candidates.extend(ranked.map(|(rank, &(peer, health))| Candidate { peer, health, site_score, rank }));
             // Repair prefers a third host at a site that has a holder to waiting for a site that is down.
             // A save waits for it until the repair delay ends, unless its servers have never started.
             let (server, health) = site_servers[0];
@@ -140,9 +147,22 @@ impl<'a> Planner<'a> {
             && reachable_sites.len() == 1
             && !reachable_sites.contains(&peer.site)
         {
-            candidates.push(Candidate { peer, health: Health::Responsive, site_weight: 0, rank: 0 });
+            candidates.push(Candidate { peer, health: Health::Responsive, site_score: u64::MAX, rank: 0 });
         }
-        Self { topology, candidates, writer, required_site_count: site_count.min(2) }
+        Self { topology, candidates, writer, required_site_count: site_count.min(2), repair_key: None }
+    }
+
+    /// Ranks the servers for further copies of `root`. The ranking of its save would choose the neighbor of a lost server.
+    pub fn for_repair(
+        topology: &'a Topology,
+        file_key: FileKey,
+        root: TreeRoot,
+        get_health: &dyn Fn(PeerId) -> Health,
+    ) -> Self {
+        Self {
+            repair_key: Some(PlacementKey::from_tree(file_key, root)),
+            ..Self::new(topology, file_key, None, get_health)
+        }
     }
 
     /// Removes from `placement` the servers that are down or may not hold new replicas.
@@ -175,7 +195,7 @@ impl<'a> Planner<'a> {
             for stripe in 0..if is_striped { StripeSet::STRIPE_COUNT } else { 1 } {
                 let holders = self.list_holders(placement, stripe);
                 if self.count_shortfall(&holders, replica_count) > 0
-                    && let Some(peer) = self.choose_server(placement, &holders, excluded)
+                    && let Some(peer) = self.choose_server(placement, is_striped.then_some(stripe), &holders, excluded)
                 {
                     placement.add_stripes(peer, if is_striped { StripeSet(1 << stripe) } else { StripeSet::ALL });
                 }
@@ -243,7 +263,13 @@ impl<'a> Planner<'a> {
     }
 
     /// Prefers the writer's site for the first holder, and then well-connected sites that have the fewest holders.
-    fn choose_server(&self, placement: &Placement, holders: &[&Peer], excluded: &BTreeSet<PeerId>) -> Option<PeerId> {
+    fn choose_server(
+        &self,
+        placement: &Placement,
+        stripe: Option<u8>,
+        holders: &[&Peer],
+        excluded: &BTreeSet<PeerId>,
+    ) -> Option<PeerId> {
         let needs_new_site = holders.len() + 1 >= REPLICA_COUNT && self.count_missing_sites(holders) > 0;
         let count_site_holders = |peer: &Peer| holders.iter().filter(|holder| holder.site == peer.site).count();
         let is_allowed = |peer: &Peer| {
@@ -251,14 +277,33 @@ impl<'a> Planner<'a> {
                 && holders.iter().all(|holder| holder.host != peer.host)
                 && !(needs_new_site && count_site_holders(peer) > 0)
         };
-        let best = self.candidates.iter().filter(|candidate| is_allowed(candidate.peer)).min_by_key(|candidate| {
-            let site = self.topology.roster.get_site(candidate.peer);
+        let (roster, allowed) =
+            (&self.topology.roster, self.candidates.iter().filter(|candidate| is_allowed(candidate.peer)));
+        if let Some(key) = self.repair_key {
+            let get_class = |candidate: &Candidate| {
+                let site = roster.get_site(candidate.peer);
+                (candidate.health, !site.is_well_connected(), site.link)
+            };
+            let best_class = allowed.clone().map(get_class).min()?;
+            let best = allowed.filter(|candidate| get_class(candidate) == best_class).map(|candidate| candidate.peer);
+            let has_new_sites = best.clone().filter(|peer| count_site_holders(peer) == 0).count() >= MIN_REPAIR_WIDTH;
+            let key = (key, usize::from(stripe.unwrap_or(0)) * STRIPE_WIDTH / usize::from(StripeSet::STRIPE_COUNT));
+            let rank_server = |peer: &&Peer| {
+                let score = compute_score(&key, &peer.id, roster.capacities.get_bytes(peer.id));
+                (has_new_sites && count_site_holders(peer) > 0, score)
+            };
+            return best.min_by_key(rank_server).map(|peer| peer.id);
+        }
+        let best = allowed.min_by_key(|candidate| {
+            let site = roster.get_site(candidate.peer);
             let is_first_local = holders.is_empty() && self.writer.is_some_and(|peer| peer.site == candidate.peer.site);
             let site_order =
                 (!is_first_local, !site.is_well_connected(), count_site_holders(candidate.peer), site.link);
             let stripe_count = placement.get_stripes(candidate.peer.id).0.count_ones();
-            let server_order = (candidate.rank >= STRIPE_WIDTH, stripe_count, candidate.rank);
-            (candidate.health, site_order, Reverse(candidate.site_weight), server_order)
+            let load = (u128::from(stripe_count + 1) << u64::BITS)
+                / u128::from(roster.capacities.get_bytes(candidate.peer.id));
+            let server_order = (candidate.rank >= STRIPE_WIDTH, stripe.map(|_| load), candidate.rank);
+            (candidate.health, site_order, candidate.site_score, server_order)
         });
         best.map(|candidate| candidate.peer.id)
     }

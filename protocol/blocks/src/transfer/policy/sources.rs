@@ -83,7 +83,12 @@ impl SourceSelector<'_> {
         holders.extend(origin.writer);
         holders.retain(|&peer| peer != topology.local_peer);
         let get_site = |peer| topology.roster.get_peer(peer).map(|peer| peer.site);
+        let keepers = origin.root.filter(|_| origin.writer.is_none() && !origin.placement.is_striped());
+        let keepers = keepers.map(|root| origin.placement.select_keepers(&topology.roster, origin.file_key, root));
         holders.sort_by_cached_key(|&peer| {
+            // It may have released its copy, and a miss costs a round trip.
+            let is_surplus =
+                !topology.is_local(peer) && keepers.as_ref().is_some_and(|keepers| keepers.get_stripes(peer).0 == 0);
             let is_writer = Some(peer) == origin.writer;
             let health = if is_writer { Health::Responsive } else { get_health(peer) };
             let distance = (!topology.is_local(peer), !topology.is_well_connected(peer), topology.get_link_class(peer));
@@ -103,6 +108,7 @@ impl SourceSelector<'_> {
                 !tree_holders.contains(&peer),
                 !has_stripe(peer),
                 distance,
+                is_surplus,
                 slowness,
                 spread,
             )

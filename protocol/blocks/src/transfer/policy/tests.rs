@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use meshdrive_core::content::{REPLICA_COUNT, StripeSet};
+use meshdrive_core::capacities::Capacities;
+use meshdrive_core::content::{REPLICA_COUNT, StripeSet, TreeRoot};
 use meshdrive_core::ids::{FileKey, ObjectId, PeerId, PublicKey, SiteId};
 use meshdrive_core::roster::{LinkClass, Peer, PeerKind, Roster};
 use meshdrive_core::topology::{Health, Topology};
@@ -109,6 +110,45 @@ fn stripes_are_spread_evenly_over_the_writers_site_and_two_well_connected_sites(
     assert_eq!(sites[..4], [SiteId(0); 4]);
     assert_eq!(sites[4..].iter().collect::<BTreeSet<_>>(), BTreeSet::from([&SiteId(4), &SiteId(5)]));
     assert!(placement.assignments.iter().all(|assignment| assignment.stripes.0.count_ones() == 16));
+}
+
+#[test]
+fn sites_and_servers_get_content_in_proportion_to_their_capacities() {
+    let mut roster = create_roster(17, 2);
+    let get_capacity = |server: &Peer| if server.id.0.is_multiple_of(4) { 3 } else { 1 };
+    roster.capacities = Capacities::new(&Vec::from_iter(roster.peers.iter().map(|peer| (peer.id, get_capacity(peer)))));
+    for is_striped in [false, true] {
+        let mut stripe_counts = [0.0; 2];
+        for assignment in
+            (0..=u8::MAX).flat_map(|seed| plan_placement(&roster, seed, is_striped).0.assignments.split_off(1))
+        {
+            stripe_counts[usize::from(assignment.peer.0.is_multiple_of(4))] +=
+                f64::from(assignment.stripes.0.count_ones() * u32::from(assignment.peer.0 > 1));
+        }
+        // 8 large servers have half of the capacity, and 24 small ones the other.
+        assert!((0.8..1.25).contains(&(stripe_counts[1] / stripe_counts[0])), "{stripe_counts:?}");
+    }
+}
+
+#[test]
+fn repair_of_one_server_is_spread_over_the_unmetered_ones() {
+    let mut roster = create_roster(7, 2);
+    roster.sites[6].link = LinkClass::Lte;
+    let (topology, lost) = (Topology::new(Arc::new(roster.clone()), WRITER), PeerId(2));
+    let get_health = |server| if server == lost { Health::Absent } else { Health::Responsive };
+    let mut copy_counts = BTreeMap::<PeerId, usize>::new();
+    for seed in 0..=u8::MAX {
+        let (mut placement, root) =
+            (plan_placement(&roster, seed, false).0, TreeRoot { id: ObjectId([seed; 32]), height: 0 });
+        if placement.get_stripes(lost).0 != 0 {
+            let planner = Planner::for_repair(&topology, FileKey::from_bytes([seed; 32]), root, &get_health);
+            planner.remove_ineligible(&mut placement);
+            planner.fill_placement(&mut placement, REPLICA_COUNT, false, &BTreeSet::new());
+            *copy_counts.entry(placement.assignments[2].peer).or_default() += 1;
+        }
+    }
+    let total_count = copy_counts.values().sum::<usize>();
+    assert!(copy_counts.iter().all(|(server, count)| server.0 < 12 && count * 4 < total_count), "{copy_counts:?}");
 }
 
 #[test]
