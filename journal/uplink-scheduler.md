@@ -103,3 +103,15 @@ Short requests now take the site tunnel while they crowd a full uplink. That cos
 | --- | --- | --- |
 | 300 files of 10 KB at 2 Mbit/s | 1.42, 1.91 | 1.31, 1.77 |
 | 8 files of 300 KB at 0.5 Mbit/s | 1.26, 1.38 | 1.24, 1.29 |
+
+## The remaining misses
+
+One run each of a debug build on a shared machine, with the fragments' arrivals from the trace. Only the attempts above were built.
+
+| Row | `copies`, `time` | Profile | Next step |
+| --- | --- | --- | --- |
+| 10 KB at 2 Mbit/s | 1.31, 1.77 | The link is full. A file takes 17.1 KB: 10 of content, 3.7 of messages, and 3.4 of headers and acknowledgements. | The tunnel could send the 3 repetitions of a proposal and of a request as hashes, for 1.9 KB less. `time` cannot reach 1.25: the 4 KB that a file may add are already 1.4. |
+| 300 KB at 0.5 Mbit/s | 1.24, 1.29 | The link is full. Besides the site's own 21 periodic requests a second, it answers 8 from other sites on their direct routes. | Longer periods on a slow site. That delays the detection of its failures, and it has acceptors in this row. |
+| 15, then 1 Mbit/s | 1.17, 1.28 | The estimate follows the fall in 3 samples and 1.1 s. Content then flows at about 105 of 125 kB/s, so the rest is the same periodic traffic and the pacer's margin of 5%. | As above |
+| 15 and 3 Mbit/s in turn | 1.08, 1.32 | Content flows at 92% of each rate, but needs about 2 s to rise after each of 3 increases. What is left over then waits for a slow period. | Faster growth after a rise. The rule above for standing queues would have to drain it. |
+| 8 Mbit/s with faults | 1.14, 1.35 | Content flows at 93%. It stops for 4 s in the outage of 4 s, 3.6 s after the crash of the tunnel's far end, and 0.8 s after that of the site's server. Without those it would take 1.16. | A relay counts as failed only after three timeouts of over 1 s in a row, which keep an outage from repeating the export. |
