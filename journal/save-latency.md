@@ -134,3 +134,17 @@ an acceptor got the new chunk after one round trip, and then fetched the base. A
 In the simulator, all sites then read such an append after one round trip.
 
 Appending without the index page was not built. It needs a root above the old root, so the height would grow with each such append. A page is pushed with its save, and the reader of a file whose page is missing lacks its chunks too.
+
+## Saves over 500 KB
+
+A laptop at 50 MB/s needs 61 ms for 4 direct copies of 760 KB, and remote relays add half a round trip to the 15 ms of one. A prototype's median for such saves was 122 ms. But the site's link has 125 MB/s.
+
+| Option | Time of the content beyond one round trip, by arithmetic | Verdict |
+| --- | --- | --- |
+| Direct copies | 61 ms | |
+| Remote relays | 45 ms | Still used if the site is no faster than the writer, or has one server. |
+| Votes for erasure-coded shares | About 25 ms | Not built. A vote would no longer be a receipt, which changes the commit protocol and repair. |
+| **The site's own servers as relays** | 24 ms | Chosen, from 128 KiB. It is the existing export with other relays, and 4 copies leave the site instead of one. |
+
+On virtual time, 800 KB take one round trip instead of 1.5. With debug builds on an overloaded machine, the median save-to-read of 700 KB was 279 and 252 ms, against 415 and 473 in alternating runs, all with a round trip for the path.
+That shows only the direction. The writer knows that it is slower than its site only from its `upload_limit`, so a laptop on slow Wi-Fi gains nothing yet.

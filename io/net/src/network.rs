@@ -475,6 +475,11 @@ impl Transport for Network {
         self.payload_io.uplink.site_rates.get_rate(self.get_topology().roster.get_peer(peer)?.site)
     }
 
+    fn get_site_uplink_rate(&self) -> Option<u64> {
+        let topology = self.get_topology();
+        Some(self.payload_io.uplink.get_site_rate(topology.roster.get_site(topology.get_local_peer()?).link))
+    }
+
     fn get_uplink_state(&self) -> Option<UplinkState> {
         let topology = self.get_topology();
         Some(self.payload_io.uplink.get_state(topology.roster.get_site(topology.get_local_peer()?).link))

@@ -89,6 +89,8 @@ pub(crate) struct ReplyHeader {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct UplinkHint {
     pub(crate) state: UplinkState,
+    /// The rate in `state`, without the server's own upload limit.
+    pub(crate) own_site_rate: u64,
     /// The bytes a second of another site's uplink.
     pub(crate) site_rate: Option<(SiteId, u64)>,
 }

@@ -115,6 +115,7 @@ pub(crate) struct Network {
     slow_reply_ends: BTreeMap<(PeerId, PeerId), Duration>,
     message_count: u64,
     uplink_states: BTreeMap<PeerId, UplinkState>,
+    site_uplink_rate: Option<u64>,
 }
 
 impl Network {
@@ -271,6 +272,11 @@ impl World {
         self.lock().network.uplink_states.insert(peer, state);
     }
 
+    /// Sets the rate that all peers report for their sites' uplinks.
+    pub fn set_site_uplink_rate(&self, bytes_per_second: u64) {
+        self.lock().network.site_uplink_rate = Some(bytes_per_second);
+    }
+
     /// Returns the number of requests, notifications and replies sent so far.
     pub fn get_message_count(&self) -> u64 {
         self.lock().network.message_count
@@ -322,6 +328,10 @@ impl Transport for Process {
 
     fn get_uplink_state(&self) -> Option<UplinkState> {
         self.world.lock().network.uplink_states.get(&self.peer).copied()
+    }
+
+    fn get_site_uplink_rate(&self) -> Option<u64> {
+        self.world.lock().network.site_uplink_rate
     }
 
     fn get_site_link_rate(&self, peer: PeerId) -> Option<u64> {

@@ -85,8 +85,21 @@ struct State {
     report: Report,
     /// The state in the last reply from a server on this peer's LAN, unless this peer has measured the uplink since.
     gateway_state: Option<(UplinkState, Instant)>,
+    /// The site's rate in that reply.
+    gateway_site_rate: u64,
     /// Until then, measurements show a queue for which the pacer has already paused.
     drain_end: Instant,
+}
+
+impl State {
+    fn estimate_rate(&self, link: LinkClass) -> f64 {
+        let (nominal_rate, highest_rate) = (link.get_upload_rate() as f64, self.estimator.get_highest_rate());
+        match self.estimator.get_rate() {
+            Some(rate) => rate,
+            None if highest_rate == 0.0 => nominal_rate,
+            None => (2.0 * highest_rate).clamp(MIN_NOMINAL_SHARE * nominal_rate, nominal_rate),
+        }
+    }
 }
 
 /// The state that all WAN connections of one peer share.
@@ -115,6 +128,7 @@ impl Uplink {
             overhead_load: Load::default(),
             report: Report::default(),
             gateway_state: None,
+            gateway_site_rate: 0,
             drain_end: Instant::now(),
         };
         Self {
@@ -137,13 +151,8 @@ impl Uplink {
     /// Returns the state of the path to other sites. `link` is the class of this peer's site.
     pub(crate) fn get_state(&self, link: LinkClass) -> UplinkState {
         let (state, now) = (self.state.lock(), Instant::now());
-        let (nominal_rate, highest_rate) = (link.get_upload_rate() as f64, state.estimator.get_highest_rate());
-        let site_rate = match (state.gateway_state, state.estimator.get_rate()) {
-            (Some((gateway_state, _)), _) => gateway_state.bytes_per_second as f64,
-            (None, Some(rate)) => rate,
-            (None, None) if highest_rate == 0.0 => nominal_rate,
-            (None, None) => (2.0 * highest_rate).clamp(MIN_NOMINAL_SHARE * nominal_rate, nominal_rate),
-        };
+        let site_rate =
+            state.gateway_state.map_or_else(|| state.estimate_rate(link), |(state, _)| state.bytes_per_second as f64);
         let rate = self.upload_limit.lock().map_or(site_rate, |limit| site_rate.min(limit as f64));
         let own_load = state.own_load.get_rate(now);
         let is_busy = own_load > BUSY_SHARE * rate
@@ -152,9 +161,16 @@ impl Uplink {
         UplinkState { bytes_per_second: rate as u64, is_busy }
     }
 
-    /// Records the state that a server on the LAN reported to this laptop.
-    pub(crate) fn record_gateway_state(&self, gateway_state: UplinkState) {
-        self.state.lock().gateway_state = Some((gateway_state, Instant::now()));
+    /// Returns the bytes a second of the site's uplink, whatever the upload limits of its peers.
+    pub(crate) fn get_site_rate(&self, link: LinkClass) -> u64 {
+        let state = self.state.lock();
+        if state.gateway_state.is_some() { state.gateway_site_rate } else { state.estimate_rate(link) as u64 }
+    }
+
+    /// Records what a server on the LAN reported to this laptop.
+    pub(crate) fn record_gateway_state(&self, gateway_state: UplinkState, site_rate: u64) {
+        let mut state = self.state.lock();
+        (state.gateway_state, state.gateway_site_rate) = (Some((gateway_state, Instant::now())), site_rate);
     }
 
     /// Adopts the result of a probe of this site's link.

@@ -103,14 +103,14 @@ impl Network {
         let is_gateway = !link.get_path().is_wan() && self.get_topology().is_local_server();
         let state = is_gateway.then(|| self.get_uplink_state()).flatten()?;
         let site_rate = self.payload_io.uplink.site_rates.get_next_entry(&mut link.last_reported_site.lock());
-        Some(UplinkHint { state, site_rate })
+        Some(UplinkHint { state, own_site_rate: self.get_site_uplink_rate()?, site_rate })
     }
 
     /// Adopts the hint of a gateway's reply, unless this peer is a server and so has its own information.
-    pub(crate) fn record_uplink_hint(&self, UplinkHint { state, site_rate }: UplinkHint) {
+    pub(crate) fn record_uplink_hint(&self, UplinkHint { state, own_site_rate, site_rate }: UplinkHint) {
         let uplink = &self.payload_io.uplink;
         if !self.get_topology().is_local_server() {
-            uplink.record_gateway_state(state);
+            uplink.record_gateway_state(state, own_site_rate);
             site_rate.into_iter().for_each(|(site, rate)| uplink.site_rates.set_rate(site, rate));
         }
     }

@@ -67,6 +67,10 @@ impl Transport for LimitedTransport {
         self.inner.get_uplink_state()
     }
 
+    fn get_site_uplink_rate(&self) -> Option<u64> {
+        self.inner.get_site_uplink_rate()
+    }
+
     fn get_site_link_rate(&self, peer: PeerId) -> Option<u64> {
         self.inner.get_site_link_rate(peer)
     }

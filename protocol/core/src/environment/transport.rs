@@ -133,6 +133,11 @@ pub trait Transport: Send + Sync {
         None
     }
 
+    /// Returns the bytes a second of this site's uplink, whatever the upload limits of its peers.
+    fn get_site_uplink_rate(&self) -> Option<u64> {
+        None
+    }
+
     /// Returns the bytes a second that the site of `peer` has measured for its link in the slower direction, if any.
     fn get_site_link_rate(&self, _peer: PeerId) -> Option<u64> {
         None
