@@ -145,7 +145,13 @@ async fn events_follow_the_prefix_when_another_directory_takes_its_path() -> Res
     for client in [&laptop, &fleet.peers[1].client] {
         client.read("top/watched/first").with_consistency(Consistency::Latest).await?;
         let events = client.watch_events("top/watched/").await?;
-        streams.push(events.try_filter(|event| std::future::ready(event.path != "top/watched/first")));
+        streams.push(events);
+    }
+    // An event of that file would end the streams, if it arrived after another directory has taken its path.
+    let overwritten = writer.append("top/watched/first", "y").await?;
+    for stream in &mut streams {
+        let mut events = stream.try_filter(|event| std::future::ready(event.etag == overwritten.etag));
+        tokio::time::timeout(LONG_TIMEOUT, events.try_next()).await??.context("the stream ended")?;
     }
     for (from, to) in [("top", "old"), ("new", "top")] {
         let directory = writer.list_directory("").await?.items.into_iter().find(|entry| entry.name == from);
