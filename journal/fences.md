@@ -20,7 +20,12 @@ does not attest. And a ready acceptor refutes any vote of an earlier generation 
 
 The chosen rules are not in that model. The simulator checks them, with epochs, on the shipped code.
 
-**Cost beside the seal.** The first move of an outage needs the roster's quorum, which saves need too, and about 2 s. The outage adds two generations, not one.
+**Cost beside the seal.** The first move of an outage needs the roster's quorum, and about 2 s. The outage adds two generations, not one.
+
+**A wrong guess:** that saves need the roster's quorum too, so that this costs no availability. Classic commits do not. Model-run independent testing killed 3 of 9 servers,
+all of them acceptors of the roster. 9 of 17 moves of directories in which saves still succeeded then failed, and none of 21 without claims. That is open
+(`roster_outage_blocks_directory_moves.py`), and no fix was tried. It needs the seal as a fallback, for the current generation only, and then three attestations to confirm a path.
+The expiry of the roster leases would stop fast votes too, but a clock would then decide. A shard that must work without the roster should make no claims until then.
 
 Three of the model's mutations change nothing here, by reasoning:
 

@@ -149,7 +149,10 @@ impl FenceCall<'_> {
                 let mut overdue_attesters = silent_attesters.lock().clone();
                 overdue_attesters.retain(|_| rejection.is_none());
                 let rejection = rejection.unwrap_or_else(|| {
-                    Rejection::Unavailable(format!("peers {overdue_attesters:?} of shard {shard} do not answer"))
+                    let peers = Vec::from_iter(overdue_attesters.iter().map(|peer| format!("peer {peer}"))).join(" and ");
+                    Rejection::Unavailable(format!(
+                        "shard {shard} has no answer from {peers}, and no quorum of the roster's acceptors has suspended one"
+                    ))
                 });
                 self.obstacles.lock().insert((shard, generation), (rejection, overdue_attesters));
                 environment.sleep(RETRY_INTERVAL).await;
