@@ -50,3 +50,11 @@ takes 2 round trips for all but its first save, as before.
 
 On virtual time, three directories deep, from a laptop that has never used them (`testing/sim/src/scenarios/claimed_paths.rs`). [The design](../docs/design/path-claims.md) has the table.
 Each write and lease call takes one less than before, and a directory's rename and `rmdir` take as many.
+
+**Cost.** Grants share a log with the directory's move. While two peers create subdirectories without a pause, renaming their parent and creating it again takes 10.1 round trips, instead of 5 without
+those writers. The first guess was under 10. A grant between the mover's read and its intent does not abort the move, which compares versions there.
+
+## Mutations
+
+Ten patches in `testing/sim/mutations.toml` remove the grant check, each closing and fence, each confirmation and the rule for joined directories. Each makes its scenario in
+`scenarios/fences/stale_claims.rs` violate `PathsAreCurrent`. They were run from one build in which a variable selected an equivalent change, not by `mutate`.

@@ -1,5 +1,8 @@
 //! Writes that claim their paths: their round trips, and what stale claims must not do.
 
+use std::cell::Cell;
+
+use futures::future::join;
 use meshdrive_core::interface::Drive;
 
 use super::*;
@@ -103,4 +106,50 @@ fn refusal_takes_one_round_trip() {
     let save = laptop.submit_once(Write::Replace(Target::new("a/b/c/f"))).map(Ok);
     let (count, result) = count_round_trips(&simulation, save);
     assert!(matches!((count, &result), (1, Err(DriveError::PreconditionRequired(_)))), "{count}: {result:?}");
+}
+
+#[test]
+fn directory_is_renamed_again_and_again_while_two_peers_save_below_it() {
+    const MOVE_COUNT: u32 = 10;
+    let simulation = Simulation::new(1);
+    let paths = Vec::from_iter((0..8).map(|index| format!("a/{index}/f")));
+    let cluster = start_drive(&simulation, &Vec::from_iter(paths.iter().map(String::as_str)));
+    let (mover, is_finished) = (create_client(&cluster, SERVER), Cell::new(false));
+    let moves = async {
+        let start_time = simulation.get_time();
+        for index in 0..MOVE_COUNT {
+            let destination = Target::new(&format!("old-{index}"));
+            mover.submit_once(Write::Move { source: mover.read_target("a").await, destination }).await.unwrap();
+            mover.submit_once(Write::CreateDirectory(Target::new("a"))).await.unwrap();
+        }
+        is_finished.set(true);
+        (simulation.get_time() - start_time).div_duration_f64(ROUND_TRIP * MOVE_COUNT)
+    };
+    let save_repeatedly = async |peer| {
+        let services = cluster.get_services(peer).unwrap();
+        for path in paths.iter().cycle().take_while(|_| !is_finished.get()) {
+            let (path, body) = (parse_path(path), Bytes::from("x").into());
+            services.write_file(&path, WriteMode::Append, body, WriteOptions::default()).await.unwrap();
+        }
+    };
+    let (round_trips, _) = simulation.block_on(join(moves, join_all([LAPTOP, PeerId(1)].map(save_repeatedly))));
+    // They take 5 alone, and compete with the grants of each new subdirectory here.
+    assert!(round_trips < 15.0, "a move and a creation take {round_trips} round trips");
+    assert_eq!(cluster.checker.take_results().0, None);
+}
+
+#[test]
+fn link_that_a_crashed_remover_has_closed_is_opened_again() {
+    let simulation = Simulation::new(1);
+    let cluster = start_drive(&simulation, &[]);
+    let (laptop, remover) = (create_client(&cluster, LAPTOP), create_client(&cluster, SERVER));
+    simulation.block_on(laptop.submit_once(Write::CreateDirectory(Target::new("a")))).unwrap();
+    simulation.run_for(DEFAULT_TIMEOUT);
+    let crash = simulation.sleep(ROUND_TRIP * 3 / 2).map(|()| cluster.stop_peer(SERVER, World::crash_peer));
+    simulation.block_on(join(remover.submit_once(Write::RemoveDirectory(Target::new("a"))), crash)).0.unwrap_err();
+    let counts = ["a/1", "a/2"].map(|path| {
+        simulation.run_for(DEFAULT_TIMEOUT * 4);
+        count_round_trips(&simulation, laptop.submit_once(Write::Replace(Target::new(path)))).0
+    });
+    assert_eq!(counts, [2, 1]);
 }

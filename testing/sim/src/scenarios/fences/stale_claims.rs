@@ -175,3 +175,10 @@ fn save_that_joins_the_creation_of_a_directory_does_not_use_its_attestation() {
     assert_eq!(fleet.cluster.checker.take_results().0, None);
     assert_eq!(results, (Ok(()), Ok(())));
 }
+
+#[test]
+fn write_does_not_wait_for_the_acceptors_of_its_directories() {
+    let fleet = Fleet::start();
+    fleet.set_outage(&Outage::from_minority(&FILE_ACCEPTORS));
+    assert_eq!(fleet.submit_write(WRITER, Write::Append(fleet.locate_name("f"))), Ok(()));
+}
