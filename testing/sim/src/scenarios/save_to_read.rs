@@ -34,13 +34,13 @@ impl Office {
 
     /// Saves `body` at `path` without a push.
     fn import_file(&self, path: &str, body: &Bytes) -> VersionInfo {
-        // The writer's budget for pushes ends after 100 saves.
-        let paths = Vec::from_iter((0..120).map(|index| format!("{path}-{index}")));
-        let save_file = |path, body| self.save_file(path, WriteMode::Replace, body, WriteOptions::default());
-        let (_, saved) = self.simulation.block_on(futures::future::join(
-            join_all(paths.iter().map(|path| save_file(path, Bytes::from_static(b"x")))),
-            self.simulation.sleep(ROUND_TRIP * 4).then(|()| save_file(path, body.clone())),
+        let save_file =
+            async |path: String, body| self.save_file(&path, WriteMode::Replace, body, WriteOptions::default()).await;
+        // These bytes exceed the writer's budget for pushes.
+        self.simulation.block_on(join_all(
+            (1..=4).map(|seed| save_file(format!("{path}-{seed}"), generate_body(seed, 4_000_000))),
         ));
+        let saved = self.simulation.block_on(save_file(path.to_owned(), body.clone()));
         self.simulation.run_for(DEFAULT_TIMEOUT);
         saved
     }
