@@ -45,3 +45,4 @@ asked 5 acceptors for each directory of its path, every second.
 | One request a second for each peer and shard | Not built. The calls were spread over so many shards that it would save little. |
 | 4 requests a second to each acceptor, for all shards that it has refused | Chosen. The first answer for one of them unblocks all. |
 
+**Open.** The run has not been repeated with that limit, and seed 56 not at all. Neither has had a run of a release build on 6 cores of its own.

@@ -131,7 +131,7 @@ Each build alternated three times with 5faf64b, on 42 peers. A cell has the medi
 
 A prototype's slowest 1% had small appends at about 135 ms. **Wrong guess:** that the writer fetches the base. An append to a single chunk reads nothing. The reader does: an import is not pushed, so a site without
 an acceptor got the new chunk after one round trip, and then fetched the base. A holder now adds up to 64 KiB of the base to a push, unless it has pushed that before.
-In the simulator, all sites then read such an append after one round trip.
+In the simulator, all sites then read such an append after one round trip instead of 1.5. The first version of that test passed without the change, because its import was too short to suppress the push.
 
 Appending without the index page was not built. It needs a root above the old root, so the height would grow with each such append. A page is pushed with its save, and the reader of a file whose page is missing lacks its chunks too.
 

@@ -54,7 +54,9 @@ all of its links have.
 | Runs 5 ms in every 100 | 1,212; 278; 734 | 144; 143; 143 |
 | Has a link of 1 Mbit/s | 526; 1,555; 914 | **316; 291; 287** |
 
-No run had seconds of delay, but three runs do not show that the cause is gone. The slow link misses the goal of twice the quiet p99 by 1 to 30 ms. That remainder has no profile yet.
+No run had seconds of delay, but three runs do not show that the cause is gone. The slow link misses the goal of twice the quiet p99 by 1 to 30 ms.
+f92c8ec meets it, with 259, 257 and 263 against 291, 611 and 343 for fd01d72. No change aimed at this fault, so the cause of the gain is not known. The slowest saves are not at the fault's start, but 10 to 15.6 s into it.
+Nearly all take one more round trip for the commit and one more for the read, which fits a suspect acceptor and a push that went to it. In two runs, two saves took 416 to 665 ms just as the fault ended.
 
 ## Wrong guesses and failures
 
