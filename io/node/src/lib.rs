@@ -125,11 +125,17 @@ impl Node {
     pub async fn stop(&self) {
         self.usage.store_traffic();
         self.network.close().await;
+        // The checkpoint after a large commit takes effect with the next one.
+        self.commit_overlay().await;
         self.services.repair.stop();
         // Everything confirmed is durable already. This keeps the cached metadata for offline reads too.
         if let Err(error) = self.database.sync().await {
             tracing::warn!(%error, "cannot store the cached metadata");
         }
+        self.commit_overlay().await;
+    }
+
+    async fn commit_overlay(&self) {
         let database = self.database.clone();
         tokio::task::spawn_blocking(move || database.commit_overlay()).await.ok();
     }
