@@ -50,12 +50,13 @@ was not measured by itself.
 
 ## Figures
 
-Single runs of optimized debug builds, with real processes in network namespaces on one 32-core machine at a load of 30 to 200. The times are therefore upper bounds. `repair_delay` was 8 or 20 s.
+One to three runs of optimized debug builds, with real processes in network namespaces on one 32-core machine at a load of 30 to 200. The times are therefore upper bounds. `repair_delay` was 8 or 20 s.
 
 | Run | Before | After |
 | --- | --- | --- |
-| Sites of 6, 2, 1 and 1 servers, 400 MB, 45 s after one more has joined: fullest over the mean | 2.7 | 1.06 |
-| The new server over the mean | 0 | 1.03 |
+| Sites of 6, 2, 1 and 1 servers, 400 MB, 45 s after one more has joined: fullest over the mean | 2.7 | 1.05 to 1.06 |
+| The new server over the mean | 0 | 1.03 to 1.04 |
+| 4 disks of 600 MB and 4 of 1,200 MB, 300 files of 1 MB, after a minute: fullest over the mean, by share of its disk | Not run | 1.02 |
 | 12 servers at 6 sites, 720 MB in files of 20 MB and 200 MB in files of 500 KB: copies | 3.51 | 3.00 to 3.05 |
 
 | Loss of one of those sites, with downlinks of 100 Mbit/s | Lost | Added | On the WAN | Until `status` is clean |
