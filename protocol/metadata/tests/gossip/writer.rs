@@ -10,6 +10,7 @@ use meshdrive_core::entry::{Entry, EntryKind, SealedManifest, Transaction};
 use meshdrive_core::ids::{
     BootId, DirectoryId, FileKey, NameHash, ObjectId, PeerId, RequestId, Signature, Slot, TransactionId, Version,
 };
+use meshdrive_core::link::LinkChange;
 use meshdrive_core::record::{Intent, LogId};
 use meshdrive_core::signing::Signer;
 use meshdrive_simenv::FakeSigner;
@@ -107,6 +108,7 @@ impl Cluster {
     }
 
     pub fn remove_directory(&self, file_key: FileKey) {
+        self.commit_draft(WRITER, file_key, |_, _| Draft::Link(LinkChange::Close));
         self.write_directory_entry(file_key, EntryKind::Tombstone);
     }
 
