@@ -24,6 +24,7 @@ mod usage;
 
 use std::sync::Arc;
 
+use meshdrive_core::checkpoints::MIN_RECORD_LIFETIME;
 use meshdrive_core::environment::{Database, Environment};
 use meshdrive_core::ids::BootId;
 use meshdrive_core::roster::PeerKind;
@@ -85,6 +86,9 @@ impl Node {
         network::follow_roster(network.clone(), roster.clone(), limit_reloader.watch_relays(), &relay_announcer);
         environment.spawn(directory.refresh_roster_file(roster.clone()));
         let services = Services::start(environment.clone(), roster.clone(), store, |block_service| block_service);
+        let min_lifetime =
+            directory.config.min_record_lifetime.unwrap_or(std::time::Duration::MAX).max(MIN_RECORD_LIFETIME);
+        services.consensus.recovery.collection_clock.set_min_lifetime(min_lifetime);
         network::admit_guests(&network, &roster, &services.membership);
         let (membership, identity) = (services.membership.clone(), directory.identity.clone());
         environment.spawn(network::correct_sites(network.clone(), roster.clone(), membership.clone()));

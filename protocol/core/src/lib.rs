@@ -9,6 +9,7 @@ pub mod attesters;
 pub mod backoff;
 pub mod capacities;
 pub mod certificate;
+pub mod checkpoints;
 pub mod codec;
 pub mod conflicts;
 pub mod content;

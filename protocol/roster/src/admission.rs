@@ -52,7 +52,9 @@ pub(crate) fn check_admission(
             check_roster_acceptor(roster, writer)?;
             generations.iter().try_for_each(|(shard, set)| check_set_size(roster, *shard, set))
         }
-        RosterChange::CompleteGenerations(_) | RosterChange::BeginEpoch(_) => check_roster_acceptor(roster, writer),
+        RosterChange::CompleteGenerations(_) | RosterChange::BeginEpoch(_) | RosterChange::Checkpoint(_) => {
+            check_roster_acceptor(roster, writer)
+        }
         RosterChange::SuspendAttesters(_) => check_roster_acceptor(roster, writer),
         RosterChange::Remove(removal, rotation) => {
             check_roster_acceptor(roster, writer)?;

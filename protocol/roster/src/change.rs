@@ -8,7 +8,7 @@ use bytes::Bytes;
 use meshdrive_core::capacities::Capacities;
 use meshdrive_core::codec::{decode, encode};
 use meshdrive_core::content::TreeRoot;
-use meshdrive_core::epoch::EpochPlan;
+use meshdrive_core::epoch::{EpochPlan, Scope};
 use meshdrive_core::ids::{FileKey, Generation, MemberId, PeerId, PublicKey, ShardId, SiteId, Version};
 use meshdrive_core::record::{Record, RecordKind};
 use meshdrive_core::roster::{AcceptorSet, LinkClass, PeerKind, Role, Roster, Shard};
@@ -83,6 +83,8 @@ pub enum RosterChange {
     SuspendAttesters(Vec<(ShardId, (AcceptorSet, PeerId))>),
     /// Replaces [`Roster::capacities`]. Servers only.
     SetCapacities(Vec<(PeerId, u64)>),
+    /// Seals the last checkpoint of a scope, and advances its horizon. Roster acceptors and admins only.
+    Checkpoint(Scope),
 }
 
 /// A new peer with its grant of the newest drive key.
@@ -160,6 +162,7 @@ impl RosterChange {
             }
             Self::Recover(recovery) => recovery.apply_to(roster),
             Self::BeginEpoch(plan) => apply_epoch_plan(roster, plan),
+            Self::Checkpoint(scope) => roster.checkpoints.entry(*scope).or_default().add_checkpoint(version),
             Self::ChangeTickets { .. } => {}
             &Self::ChangeDrive { retention_seconds, repair_delay_seconds } => {
                 (roster.retention_seconds, roster.repair_delay_seconds) = (retention_seconds, repair_delay_seconds);

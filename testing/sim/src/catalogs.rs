@@ -23,7 +23,8 @@ const PAGE_LENGTH: usize = 7;
 struct Answers {
     /// With the deleted ones.
     names: BTreeSet<(DrivePath, FileId, bool)>,
-    changes: Vec<(DrivePath, FileId, u64)>,
+    /// Each ends with whether it is a deletion.
+    changes: Vec<(DrivePath, FileId, u64, bool)>,
     file_count: u64,
     current_bytes: u64,
 }
@@ -32,8 +33,8 @@ fn describe_entry(TreeEntry { path, entry }: TreeEntry) -> (DrivePath, FileId, b
     (path, entry.file_id, entry.deleted)
 }
 
-fn describe_change(info: VersionInfo) -> (DrivePath, FileId, u64) {
-    (info.path, info.file_id, info.version)
+fn describe_change(info: VersionInfo) -> (DrivePath, FileId, u64, bool) {
+    (info.path, info.file_id, info.version, info.deleted)
 }
 
 async fn walk_drive(drive: &dyn Drive) -> DriveResult<Answers> {
@@ -79,9 +80,12 @@ async fn query_drive(drive: &dyn Drive) -> DriveResult<Answers> {
 pub async fn check_catalogs(cluster: &Cluster) -> Result<(), String> {
     let peers = Vec::from_iter(cluster.find_newest_roster().iterate_peers().map(|peer| peer.id));
     let peer = cluster.world.generate_choice(&peers);
-    let compare_answers = async |services: Arc<Services>| {
+    let collects_records = cluster.plan.profile.collects_records;
+    let compare_answers = async move |services: Arc<Services>| {
         let answers = query_drive(&services.services).await.map_err(|error| format!("a query fails: {error}"))?;
-        let expected = walk_drive(&services.services).await.map_err(|error| format!("a listing fails: {error}"))?;
+        let mut expected = walk_drive(&services.services).await.map_err(|error| format!("a listing fails: {error}"))?;
+        // A history shows a move as a deletion once the moved version is collected, but a catalog may still know it.
+        expected.changes.retain(|change| !collects_records || !change.3 || answers.changes.contains(change));
         (answers == expected).then_some(()).ok_or_else(|| format!("a catalog has {answers:?} instead of {expected:?}"))
     };
     let result = cluster.run_on_peer(peer, compare_answers).await.unwrap_or_else(|| Err("it is down".to_owned()));

@@ -143,6 +143,7 @@ impl Cluster {
         if let Some(history) = &self.history {
             let services = meshdrive_drive::Services::start(environment, roster, store, |block_service| block_service);
             let services = Arc::new(Services { services, availability });
+            self.set_record_lifetime(&services);
             history.watch_peer(&services);
             self.state.lock().running_peers.insert(peer, services);
             return;
@@ -157,11 +158,17 @@ impl Cluster {
                 self.plan,
             ))
         });
+        self.set_record_lifetime(&services);
         let checker = self.checker.clone();
         services.heads.add_observer(Box::new(move |head| checker.check(|model| model.check_stored_head(peer, head))));
         let services = Arc::new(Services { services, availability });
         services.environment.spawn(self.checker.clone().watch_rosters(services.clone()));
         self.state.lock().running_peers.insert(peer, services);
+    }
+
+    fn set_record_lifetime(&self, services: &meshdrive_drive::Services) {
+        let seconds = if self.plan.profile.collects_records { 0 } else { crate::profile::LONG_RETENTION_SECONDS };
+        services.consensus.recovery.collection_clock.set_min_lifetime(Duration::from_secs(seconds));
     }
 
     /// Restarts `peer` with the drive's roster log once its own turns out to be a fork, as `meshdrive serve` does.

@@ -35,6 +35,7 @@ use crate::checker::{CheckResult, Checker};
 use crate::cluster::Cluster;
 use crate::faults::FaultInjector;
 use crate::plan::Plan;
+use crate::profile::{PROFILES, Profile, RECORD_PROFILES};
 use crate::workload::Administrator;
 
 /// One seed in this many selects a schedule of `restores`.
@@ -43,6 +44,10 @@ const RESTORE_SCHEDULE_INTERVAL: u64 = 16;
 const RESAVE_SCHEDULE_INTERVAL: u64 = 64;
 /// One seed in this many selects a schedule of `placements`.
 const PLACEMENT_SCHEDULE_INTERVAL: u64 = 64;
+/// One seed in this many selects one of [`RECORD_PROFILES`].
+const COLLECTION_SCHEDULE_INTERVAL: u64 = 24;
+/// One seed in this many selects a schedule of `restores` in which records are collected.
+const COLLECTING_RESTORE_INTERVAL: u64 = RESTORE_SCHEDULE_INTERVAL * 8;
 
 /// The services of one run of one peer.
 struct Services {
@@ -84,7 +89,12 @@ pub fn has_profile(seed: u64, name: &str) -> bool {
     !is_restore_schedule(seed)
         && !is_resave_schedule(seed)
         && !is_placement_schedule(seed)
-        && Plan::generate(&Simulation::new(seed)).profile.name == name
+        && Plan::generate(&Simulation::new(seed), select_profiles(seed)).profile.name == name
+}
+
+/// Returns the profiles from which a schedule without restores draws one.
+fn select_profiles(seed: u64) -> &'static [&'static Profile] {
+    if seed.is_multiple_of(COLLECTION_SCHEDULE_INTERVAL) { &RECORD_PROFILES } else { &PROFILES }
 }
 
 /// Returns whether `seed` selects a schedule in which servers release and move copies.
@@ -93,8 +103,8 @@ pub fn is_placement_schedule(seed: u64) -> bool {
 }
 
 /// Returns the checker and the hash of the trace.
-fn run_fault_schedule(simulation: &Simulation) -> (Arc<Checker>, u64) {
-    let cluster = Cluster::start(simulation.get_world(), Plan::generate(simulation));
+fn run_fault_schedule(simulation: &Simulation, profiles: &[&'static Profile]) -> (Arc<Checker>, u64) {
+    let cluster = Cluster::start(simulation.get_world(), Plan::generate(simulation, profiles));
     let (checker, faults) = (cluster.checker.clone(), FaultInjector::start(&cluster));
     simulation.spawn(cluster.clone().watch_holders());
     simulation.spawn(workload::watch_cutovers(cluster.clone()));
@@ -111,8 +121,9 @@ fn run_fault_schedule(simulation: &Simulation) -> (Arc<Checker>, u64) {
 }
 
 /// Like [`run_fault_schedule`]. The number of events stands in for the hash.
-fn run_restore_schedule(simulation: &Simulation) -> (Arc<Checker>, u64) {
-    let (cluster, history) = Cluster::start_for_restores(simulation.get_world(), restores::generate_plan(simulation));
+fn run_restore_schedule(simulation: &Simulation, collects_records: bool) -> (Arc<Checker>, u64) {
+    let plan = restores::generate_plan(simulation, collects_records);
+    let (cluster, history) = Cluster::start_for_restores(simulation.get_world(), plan);
     run_until_violation(simulation, &cluster.checker, restores::run_phases(&cluster, &history));
     (cluster.checker.clone(), simulation.get_event_count())
 }
@@ -141,10 +152,10 @@ fn run_until_violation(simulation: &Simulation, checker: &Checker, phases: impl 
 pub fn run_schedule(seed: u64) -> Report {
     let simulation = Simulation::new(seed);
     let (checker, trace_hash) = match is_restore_schedule(seed) {
-        true => run_restore_schedule(&simulation),
+        true => run_restore_schedule(&simulation, (seed + 1).is_multiple_of(COLLECTING_RESTORE_INTERVAL)),
         false if is_resave_schedule(seed) => run_resave_schedule(&simulation),
         false if is_placement_schedule(seed) => run_placement_schedule(&simulation),
-        false => run_fault_schedule(&simulation),
+        false => run_fault_schedule(&simulation, select_profiles(seed)),
     };
     checker.add_count("messages", simulation.get_message_count());
     checker.add_count("virtual milliseconds", simulation.get_time().as_millis() as u64);

@@ -12,7 +12,7 @@ use meshdrive_roster::{DriveSpec, Genesis, PeerSpec};
 use meshdrive_simenv::{FakeSigner, World};
 use parking_lot::Mutex;
 
-use crate::profile::{PROFILES, Profile};
+use crate::profile::Profile;
 use crate::random::Distributions;
 
 /// No monotonic clock runs this many times faster than virtual time.
@@ -118,8 +118,8 @@ pub struct Plan {
 }
 
 impl Plan {
-    pub fn generate(world: &World) -> Self {
-        let profile = world.generate_choice(&PROFILES);
+    pub fn generate(world: &World, profiles: &[&'static Profile]) -> Self {
+        let profile = world.generate_choice(profiles);
         let max_body_length =
             if world.generate_bool(0.003) { STREAMED_LENGTH } else { world.generate_choice(profile.body_lengths) };
         let topology = Topology {

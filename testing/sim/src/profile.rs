@@ -76,6 +76,8 @@ pub struct Profile {
     /// Whether the clients first save one large file, and then change only that.
     pub has_large_file: bool,
     pub retention_seconds: &'static [u64],
+    /// Whether records are collected after the retention period. Clients then do not repeat their keys.
+    pub collects_records: bool,
     pub operations: &'static [Operation],
     pub changes: &'static [Change],
     pub change_counts: &'static [usize],
@@ -105,6 +107,7 @@ const MIXED: Profile = Profile {
     body_lengths: &[100, 100, 10_000],
     has_large_file: false,
     retention_seconds: &[LONG_RETENTION_SECONDS],
+    collects_records: false,
     operations: &[
         Append,
         AppendInBatch,
@@ -310,6 +313,34 @@ const DELTAS: Profile = Profile {
     change_counts: &[0, 0, 1, 2],
     ..REPLICATION
 };
+
+/// Calls, pauses and partitions outlast the lifetime of records. Without content, no expiry delays their collection.
+const RECORDS: Profile = Profile {
+    name: "records",
+    server_counts: &[4, 5, 5, 6, 7],
+    min_pace_ms: 700.0,
+    max_pace_ms: 2500.0,
+    body_lengths: &[0, 0, 100],
+    retention_seconds: &[1, 1, 3],
+    collects_records: true,
+    change_counts: &[0, 0, 1, 2],
+    announcement_loss_probability: 0.2,
+    roster_outage_probability: 0.0,
+    ..MIXED
+};
+
+/// Peers miss transactions whose parts are collected before they return.
+const COLLECTED_PARTS: Profile = Profile {
+    name: "collected parts",
+    operations: &[SaveFileSet, SaveFileSet, MoveFile, RenameRepeatedly, Overwrite, Read, Read, List, Pin, Watch],
+    changes: &[ReplaceAcceptors, Join],
+    change_counts: &[0, 0, 1],
+    timed_faults: &[Isolation, Isolation, Isolation, Partition, Pause, Crash, OldDisk],
+    trigger_probabilities: &[0.0, 0.0, 0.03],
+    ..RECORDS
+};
+
+pub const RECORD_PROFILES: [&Profile; 2] = [&RECORDS, &COLLECTED_PARTS];
 
 pub const PROFILES: [&Profile; 17] = [
     &DELTAS,

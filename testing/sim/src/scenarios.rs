@@ -4,6 +4,7 @@ mod backups;
 mod catalogs;
 mod claimed_paths;
 mod cold_start;
+mod collection;
 mod content;
 mod contention;
 mod events;

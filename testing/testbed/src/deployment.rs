@@ -107,6 +107,9 @@ pub struct FleetOptions {
     /// A top-level line of the fleet file, such as chunk_size=4096. May be repeated.
     #[arg(long = "set", value_name = "KEY=VALUE")]
     pub settings: Vec<String>,
+    /// See [`PeerSpec::keeps_records`].
+    #[arg(skip)]
+    pub keeps_records: bool,
 }
 
 impl FleetOptions {
@@ -125,6 +128,7 @@ impl FleetOptions {
         for peer in &mut spec.peers {
             peer.upload_limit = self.upload_limit.map(|limit| limit.0);
             peer.cache_quota = self.cache_quota.map(|quota| quota.0);
+            peer.keeps_records = self.keeps_records;
         }
         for (laptop, index) in spec.peers[self.servers..].iter_mut().zip(1..).filter(|_| self.uneven_laptops) {
             laptop.upload_limit = laptop.upload_limit.map(|limit| limit * (7 + index * 3 % 7) / 10);

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use meshdrive_core::roster::PeerKind;
 use meshdrive_roster::validate_address;
@@ -11,8 +12,8 @@ use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::provision::schedule::ScheduleEntry;
 use crate::provision::values::{
-    deserialize_address, deserialize_byte_count, deserialize_keyword, deserialize_rate, deserialize_text, read_toml,
-    resolve_address,
+    deserialize_address, deserialize_byte_count, deserialize_duration, deserialize_keyword, deserialize_rate,
+    deserialize_text, read_toml, resolve_address,
 };
 
 pub(crate) const CONFIG_FILE: &str = "config.toml";
@@ -50,6 +51,10 @@ pub struct Config {
     /// Bytes of cached content. Replicas and pins do not count.
     #[serde(default = "get_default_cache_quota", deserialize_with = "deserialize_byte_count")]
     pub cache_quota: u64,
+    /// How long a server keeps superseded records and idempotency keys, if the retention period is shorter.
+    /// Without it, the server collects none.
+    #[serde(default, deserialize_with = "deserialize_duration", skip_serializing)]
+    pub min_record_lifetime: Option<Duration>,
     /// Directories for content, each on a further disk.
     #[serde(default, skip_serializing)]
     pub extra_disks: Vec<PathBuf>,

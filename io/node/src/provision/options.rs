@@ -101,6 +101,7 @@ impl PeerOptions {
             limit_scope: LimitScope::All,
             schedule: Vec::new(),
             cache_quota: get_default_cache_quota(),
+            min_record_lifetime: None,
             extra_disks: Vec::new(),
             relays: Default::default(),
         }

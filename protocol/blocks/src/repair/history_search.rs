@@ -8,7 +8,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use hashlink::LruCache;
-use meshdrive_consensus::paxos::ConsensusError;
+use meshdrive_consensus::paxos::{ConsensusError, PastEntries};
 use meshdrive_core::content::{Holder, TreeRoot};
 use meshdrive_core::environment::Table;
 use meshdrive_core::ids::{FileKey, Version};
@@ -97,8 +97,7 @@ impl Repair {
             let Some((block, versions)) = self.find_unread_block(file_key, versions, &fingerprints, index).await else {
                 return Ok(());
             };
-            end = versions.start() - 1;
-            self.index_versions(file_key, block, versions, index).await?;
+            end = self.index_versions(file_key, block, versions, index).await?;
         }
     }
 
@@ -130,14 +129,17 @@ impl Repair {
         None
     }
 
+    /// Returns the version before `versions`, or 0 if that one is collected.
     async fn index_versions(
         &self,
         file_key: FileKey,
         block: u64,
         versions: RangeInclusive<Version>,
         index: &mut HistoryIndex,
-    ) -> Result<(), ConsensusError> {
-        let entries = self.consensus.reader.read_versions(file_key, versions.clone(), STEP_TIMEOUT).await?;
+    ) -> Result<Version, ConsensusError> {
+        let PastEntries { entries, collected_version } =
+            self.consensus.reader.read_past_entries(file_key, versions.clone(), STEP_TIMEOUT).await?;
+        let previous_version = if collected_version > 0 { 0 } else { versions.start() - 1 };
         if entries.len() as u64 == BLOCK_LENGTH {
             let contents = entries.iter().flat_map(|entry| &entry.content);
             let summary: Vec<_> = contents.map(|content| compute_fingerprint(content.root)).collect();
@@ -153,6 +155,6 @@ impl Repair {
         index.versions.insert(block, versions);
         // An acceptor reads its own history without waiting.
         tokio::task::yield_now().await;
-        Ok(())
+        Ok(previous_version)
     }
 }

@@ -99,6 +99,7 @@ fn describe_change(roster: &Roster, change: &RosterChange) -> Option<(&'static s
         }
         RosterChange::EnableFeatures(level) => ("enable_features", format!("level {level}")),
         RosterChange::BeginEpoch(_)
+        | RosterChange::Checkpoint(_)
         | RosterChange::BeginGenerations(_)
         | RosterChange::CompleteGenerations(_)
         | RosterChange::SuspendAttesters(_)

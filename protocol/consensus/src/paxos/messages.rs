@@ -12,7 +12,8 @@ use meshdrive_core::entry::Entry;
 use meshdrive_core::environment::{Method, Priority, Request, StorageError};
 use meshdrive_core::epoch::EpochId;
 use meshdrive_core::ids::{
-    Ballot, FileKey, Generation, KeyVersion, LeaseEpoch, RequestId, ShardId, Signature, Slot, TransactionId, Version,
+    Ballot, FileKey, Generation, KeyVersion, LeaseEpoch, PeerId, RequestId, ShardId, Signature, Slot, TransactionId,
+    Version,
 };
 use meshdrive_core::link::LinkClaim;
 use meshdrive_core::record::{LogId, SignedRecord};
@@ -74,6 +75,8 @@ pub enum Rejection {
     CatchingUp,
     #[error("no quorum is caught up, so the shard waits for a new epoch")]
     NeedsEpoch,
+    #[error("the record is past the retention period")]
+    Collected,
     #[error("{0}")]
     Unavailable(String),
     #[error("{0}")]
@@ -372,6 +375,25 @@ pub struct RecordPage {
     pub records: Vec<SignedRecord>,
     /// Whether the range may have more records after the last one.
     pub is_truncated: bool,
+    pub collection: Option<CollectionReport>,
+}
+
+/// What remains of the collected records of one log.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct CollectedPrefix {
+    /// The lowest slot and the lowest version that are not collected.
+    pub first_slot: Slot,
+    pub first_version: Version,
+    /// The slot and the abridged signature of the last ancestor of the head that each epoch has built.
+    pub epoch_ends: Vec<(EpochId, Slot, [u8; 16])>,
+}
+
+/// A server's [`CollectedPrefix`]. Its receiver first fetches `roster`, which has the horizon that allowed it.
+#[derive(Serialize, Deserialize)]
+pub struct CollectionReport {
+    pub prefix: CollectedPrefix,
+    pub server: PeerId,
+    pub roster: RosterPosition,
 }
 
 /// Asks for the entries that the receiver has in a range of versions. The reply may be cut short.
@@ -390,6 +412,7 @@ pub struct VersionPage {
     pub entries: Vec<Entry>,
     /// The intents for those versions whose successor, which shows the outcome, is in a gap of the receiver's history.
     pub open_intents: Vec<SignedRecord>,
+    pub collection: Option<CollectionReport>,
 }
 
 /// Asks a server whether a transaction has committed, if it knows that. The metadata service answers.

@@ -9,6 +9,7 @@
 mod acceptor;
 mod ballots;
 mod client;
+mod collection_clock;
 mod consensus;
 mod cutover;
 mod events;
@@ -30,6 +31,7 @@ mod roster_lease;
 mod tests;
 mod validation;
 
+pub use self::collection_clock::{CollectionClock, Stamps};
 pub use self::consensus::Consensus;
 pub use self::events::{CommitEvent, ProposedWrite};
 pub(crate) use self::interface::MAX_EXCLUSIVE_DURATION;
@@ -38,8 +40,8 @@ pub use self::interface::{
     MAX_BATCHED_REQUESTS, MAX_VERSIONS_PER_READ, Step,
 };
 pub use self::messages::ReadOutcome;
-pub use self::proposer::{AdmissionError, Commit, Proposer, QueueWait, SaveAdmission};
-pub use self::reader::LogReader;
+pub use self::proposer::{AdmissionError, Commit, Departure, Proposer, QueueWait, SaveAdmission};
+pub use self::reader::{LogReader, PastEntries};
 pub(crate) use self::recovery::ReadinessSuspension;
 pub use self::recovery::Recovery;
 pub(crate) use self::roster_lease::ROTATION_DELAY;

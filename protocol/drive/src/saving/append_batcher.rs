@@ -13,7 +13,7 @@ use meshdrive_core::content_tree::{Edit, apply_edits};
 use meshdrive_core::encryption::SecretKey;
 use meshdrive_core::entry::Entry;
 use meshdrive_core::environment::{Environment, Method, Priority, Request};
-use meshdrive_core::ids::{FileKey, KeyVersion, PeerId, RequestId, Signature};
+use meshdrive_core::ids::{FileKey, KeyVersion, PeerId, RequestId, RosterVersion, Signature};
 use meshdrive_core::interface::{DEFAULT_TIMEOUT, DriveResult, WriteMode};
 use meshdrive_core::path::MAX_PATH_BYTES;
 use meshdrive_metadata::namespace::{
@@ -42,6 +42,7 @@ pub(super) struct ForwardedAppend {
     delegation: Signature,
     links: Vec<PathLink>,
     ancestry: Ancestry,
+    departure: RosterVersion,
     salt: [u8; 16],
     /// A relay can read the messages that it passes on, and may be a server that has just been removed.
     encrypted_body: Bytes,
@@ -57,8 +58,9 @@ impl ForwardedAppend {
         drive_key: &SecretKey,
         body: &[u8],
     ) -> Self {
-        let ((links, ancestry, encrypted_body), salt) = (Default::default(), rand::random());
-        let request = Self { file_key, request_id, key_version, delegation, links, ancestry, salt, encrypted_body };
+        let ((links, ancestry, departure, encrypted_body), salt) = (Default::default(), rand::random());
+        let request =
+            Self { file_key, request_id, key_version, delegation, links, ancestry, departure, salt, encrypted_body };
         let mut buffer = body.to_vec();
         request.derive_body_key(drive_key).encrypt_once(&[], &mut buffer);
         Self { encrypted_body: buffer.into(), ..request }
@@ -67,6 +69,11 @@ impl ForwardedAppend {
     /// Makes the batcher confirm `links` before it proposes the append, whose version names `ancestry`.
     pub fn with_path(self, links: &[PathLink], ancestry: Ancestry) -> Self {
         Self { links: links.to_vec(), ancestry, ..self }
+    }
+
+    /// Makes the batcher decline the append once a record from after roster version `departure` may be collected.
+    pub fn with_departure(self, departure: RosterVersion) -> Self {
+        Self { departure, ..self }
     }
 
     fn open_body(&self, drive_key: &SecretKey) -> Option<Bytes> {
@@ -119,10 +126,18 @@ impl AppendBatcher {
         request: ForwardedAppend,
     ) -> Option<(Entry, Arc<CertifiedRecord>)> {
         let body = request.open_body(&self.namespace.get_drive_key(request.key_version).ok()?)?;
-        let ForwardedAppend { file_key, request_id, delegation, links, ancestry, .. } = request;
+        let ForwardedAppend { file_key, request_id, delegation, links, ancestry, departure, .. } = request;
         (links.len().max(ancestry.get_depth()) <= MAX_PATH_BYTES / 2).then_some(())?;
         let _capacity = self.queue_capacity.try_acquire_many(body.len().max(MIN_QUEUE_COST) as u32).ok()?;
-        let origin = AppendOrigin { author, request_id, body: BodyDigest::compute(&body), delegation, links, ancestry };
+        let origin = AppendOrigin {
+            author,
+            request_id,
+            body: BodyDigest::compute(&body),
+            delegation,
+            links,
+            ancestry,
+            departure,
+        };
         let saved = self.enqueue_append(file_key, origin, body).recv().await.ok()?;
         Some((saved.entries.iter().find(|entry| entry.request_id == request_id)?.clone(), saved.head.clone()))
     }

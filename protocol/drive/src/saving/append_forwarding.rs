@@ -136,7 +136,8 @@ impl FileSaver {
             &drive_key,
             body,
         )
-        .with_path(write.list_checked_links(), write.build_ancestry()))
+        .with_path(write.list_checked_links(), write.build_ancestry())
+        .with_departure(write.record_departure()))
     }
 
     /// Commits the append from this peer. With `leaves_queue`, it gives up if other writers are ahead for too long.

@@ -15,6 +15,7 @@ use meshdrive_core::ids::{DirectoryId, FileKey, PeerId, ShardId};
 use meshdrive_core::liveness::Liveness;
 
 use crate::gossip::hedging::Hedger;
+use crate::gossip::horizon::Horizon;
 use crate::gossip::metrics::Metrics;
 use crate::gossip::policy::Read;
 use crate::gossip::{ReadError, ServerLiveness};
@@ -29,6 +30,7 @@ pub(crate) struct Context {
     pub consensus: Arc<Consensus>,
     pub liveness: Arc<ServerLiveness>,
     pub hedger: Hedger,
+    pub horizon: Horizon,
     pub metrics: Metrics,
 }
 

@@ -10,7 +10,9 @@ use meshdrive_core::certificate::CertifiedRecord;
 use meshdrive_core::codec::encode;
 use meshdrive_core::entry::Entry;
 use meshdrive_core::environment::{Method, Priority, Request};
-use meshdrive_core::ids::{BootId, DirectoryId, FileKey, KeyVersion, NameHash, PeerId, ShardId, Slot, Version};
+use meshdrive_core::ids::{
+    BootId, DirectoryId, FileKey, KeyVersion, NameHash, PeerId, RosterVersion, ShardId, Slot, Version,
+};
 use meshdrive_core::roster::RosterPosition;
 use serde::{Deserialize, Serialize};
 
@@ -170,7 +172,8 @@ pub(crate) struct FilesReply {
 
 impl Request for LookUpFiles {
     const METHOD: Method = Method::LOOK_UP_FILES;
-    type Reply = (FilesReply, Voucher);
+    /// It ends with the checkpoint after which the server has last synced.
+    type Reply = (FilesReply, Voucher, RosterVersion);
 }
 
 /// A set of heads whose file keys the laptop does not know.
@@ -200,7 +203,8 @@ pub(crate) struct QueryReply {
 
 impl Request for QueryHeads {
     const METHOD: Method = Method::QUERY_HEADS;
-    type Reply = (QueryReply, Voucher);
+    /// It ends like that of [`LookUpFiles`].
+    type Reply = (QueryReply, Voucher, RosterVersion);
 
     fn get_priority(&self) -> Priority {
         Priority::Interactive
@@ -234,7 +238,8 @@ pub(crate) enum ClosureReply {
 impl Request for QueryClosures {
     const METHOD: Method = Method::QUERY_CLOSURES;
     /// The answers for the first ranges, as many as fit.
-    type Reply = Vec<ClosureReply>;
+    /// It ends with the server's roster. A summary omits the parts from before its horizon.
+    type Reply = (Vec<ClosureReply>, RosterPosition);
 
     fn get_priority(&self) -> Priority {
         Priority::Interactive

@@ -67,8 +67,17 @@ impl MetadataReader {
     ) -> Arc<Self> {
         let is_server = liveness.get_topology().is_server(environment.peer_id);
         let hedger = Hedger::new(environment.clone(), liveness.clone());
-        let context =
-            Arc::new(Context { environment, roster, heads, consensus, liveness, hedger, metrics: Metrics::default() });
+        let horizon = super::horizon::Horizon::load(environment.clone(), &roster);
+        let context = Arc::new(Context {
+            environment,
+            roster,
+            heads,
+            consensus,
+            liveness,
+            hedger,
+            horizon,
+            metrics: Metrics::default(),
+        });
         let (feed, changes) = ChangeFeed::new();
         let source: Arc<dyn HeadSource> = match is_server {
             true => ServerSource::start(context.clone(), feed.clone()),
@@ -111,6 +120,7 @@ impl MetadataReader {
             std::future::ready(())
         }));
         metadata_reader.watch_undone_heads();
+        metadata_reader.follow_checkpoints();
         EventPublisher::start(metadata_reader.clone(), changes);
         metadata_reader
     }

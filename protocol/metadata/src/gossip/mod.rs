@@ -12,6 +12,7 @@ mod drive_queries;
 mod floors;
 mod founding;
 mod hedging;
+mod horizon;
 mod laptop;
 mod listing;
 mod liveness;

@@ -6,10 +6,11 @@
 use std::ops::Bound;
 use std::time::Duration;
 
+use meshdrive_consensus::paxos::{PastEntries, Stamps};
 use meshdrive_core::entry::Entry;
 use meshdrive_core::environment::{Table, WriteBatch};
 use meshdrive_core::epoch::EpochId;
-use meshdrive_core::ids::{FileKey, Version};
+use meshdrive_core::ids::{FileKey, RosterVersion, Version};
 use meshdrive_core::record::LogId;
 
 use crate::gossip::context::Context;
@@ -22,6 +23,10 @@ const PART_LINKS: Table = Table(77);
 /// Maps [`MEMBER_TAG`], a file key and a version to the range whose summary names that version, and [`SUMMARY_TAG`] and
 /// such a range to its dependencies. Each key also has an epoch, since versions repeat in the next one.
 const SUMMARIES: Table = Table(73);
+/// Maps a file key to the version up to which its parts are collected.
+const COLLECTED_PARTS: Table = Table(155);
+/// Maps a file key to the [`Stamps`] of its highest stored part, on a server.
+const PART_STAMPS: Table = Table(156);
 const MEMBER_TAG: u8 = 0;
 const SUMMARY_TAG: u8 = 1;
 /// Versions in one request to an acceptor. A file that is saved by rename has a part in each.
@@ -34,7 +39,7 @@ fn encode_key(file_key: FileKey, version: Version) -> Vec<u8> {
 /// What is stored of one superseded version.
 pub(crate) enum PartLink {
     Part(Box<Entry>),
-    /// It is lost, or is no part. This lower version is the next that may be one.
+    /// It is lost, collected, or no part. This lower version is the next that may be one.
     Next(Version),
 }
 
@@ -59,6 +64,7 @@ impl Context {
         database
             .iterate_prefix::<Version>(PART_LINKS, prefix.clone())
             .for_each(|(key, _)| batch.delete(PART_LINKS, key));
+        [COLLECTED_PARTS, PART_STAMPS].into_iter().for_each(|table| batch.delete(table, file_key.to_bytes()));
         let (keys, parts): (Vec<_>, _) = database.iterate_prefix::<Entry>(PAST_PARTS, prefix).unzip();
         keys.into_iter().for_each(|key| batch.delete(PAST_PARTS, key));
         parts
@@ -73,7 +79,52 @@ impl Context {
     pub fn read_part_link(&self, file_key: FileKey, version: Version) -> Option<PartLink> {
         let (database, key) = (&self.environment.database, encode_key(file_key, version));
         let part = database.get_value(PAST_PARTS, &key).map(PartLink::Part);
-        part.or_else(|| database.get_value(PART_LINKS, &key).map(PartLink::Next))
+        let link = part.or_else(|| database.get_value(PART_LINKS, &key).map(PartLink::Next));
+        link.or_else(|| (version <= self.get_collected_part_version(file_key)).then_some(PartLink::Next(0)))
+    }
+
+    fn get_collected_part_version(&self, file_key: FileKey) -> Version {
+        self.environment.database.get_value(COLLECTED_PARTS, &file_key.to_bytes()).unwrap_or(0)
+    }
+
+    /// Deletes the parts of `file_key` up to `version` with their outcomes. They are from before a crossed horizon.
+    fn delete_past_parts(&self, file_key: FileKey, version: Version) {
+        let (database, prefix, last_key) =
+            (&self.environment.database, file_key.to_bytes(), encode_key(file_key, version));
+        let mut batch = WriteBatch::default();
+        batch.put(COLLECTED_PARTS, prefix, &version.max(self.get_collected_part_version(file_key)));
+        let links = database.iterate_prefix::<Version>(PART_LINKS, prefix.into());
+        links.take_while(|(key, _)| *key <= last_key).for_each(|(key, _)| batch.delete(PART_LINKS, key));
+        let parts = database.iterate_prefix::<Entry>(PAST_PARTS, prefix.into());
+        for (key, part) in parts.take_while(|(key, _)| *key <= last_key) {
+            batch.delete(PAST_PARTS, key);
+            part.transaction.iter().for_each(|transaction| self.forget_outcome(transaction.id, &mut batch));
+        }
+        database.write(batch);
+    }
+
+    /// Deletes the parts that this server has stored since before `horizon`, which it has crossed, and stamps the others.
+    pub async fn collect_past_parts(&self, horizon: RosterVersion) {
+        let (database, clock) = (&self.environment.database, &self.consensus.recovery.collection_clock);
+        let (due_time, mut file_keys) = (clock.find_due_time(horizon), self.list_table_keys(PAST_PARTS, None));
+        while let Some(&last_key) = file_keys.last() {
+            for file_key in file_keys {
+                let mut stamps: Stamps = database.get_value(PART_STAMPS, &file_key.to_bytes()).unwrap_or_default();
+                let parts = database.iterate_prefix::<Entry>(PAST_PARTS, file_key.to_bytes().into());
+                let (due_version, last_version) =
+                    (stamps.take_due_value(due_time), parts.last().map_or(0, |(_, part)| part.version));
+                if due_version > 0 {
+                    self.delete_past_parts(file_key, due_version);
+                }
+                stamps.add_value(last_version, clock.get_uptime());
+                match due_version < last_version {
+                    true => database.put_value(PART_STAMPS, file_key.to_bytes(), &stamps),
+                    false => database.delete_value(PART_STAMPS, file_key.to_bytes()),
+                }
+                tokio::task::consume_budget().await;
+            }
+            file_keys = self.list_table_keys(PAST_PARTS, Some(last_key));
+        }
     }
 
     /// Returns the rest of `range` from its newest part that is neither stored here nor lost.
@@ -132,13 +183,21 @@ impl Context {
     pub async fn fetch_part_history(&self, range: PartRange, timeout: Duration) {
         let after = range.after.max(range.last_version.saturating_sub(HISTORY_PAGE_LENGTH));
         let versions = after.saturating_add(1)..=range.last_version;
-        let Ok(entries) = self.consensus.reader.read_versions(range.file_key, versions, timeout).await else { return };
+        let deadline = self.environment.get_time() + timeout;
+        let read = self.consensus.reader.read_past_entries(range.file_key, versions, timeout);
+        let Ok(PastEntries { entries, collected_version }) = read.await else { return };
         entries.iter().for_each(|entry| self.store_past_part(range.file_key, entry));
+        if collected_version > 0 && entries.is_empty() {
+            if !self.wait_for_crossing(self.environment.get_remaining_time(deadline)).await {
+                return;
+            }
+            self.delete_past_parts(range.file_key, collected_version.min(range.last_version));
+        }
         // The history omits only what a recovery or a restore has lost. Such a part never arrives, so nothing may wait for it.
         let get_newest_part =
             |entry: &Entry| entry.transaction.as_ref().map_or(entry.previous_part_version, |_| entry.version);
         let next_version = entries.last().map_or(after, get_newest_part);
-        if next_version < range.last_version {
+        if next_version < range.last_version && collected_version < range.last_version {
             self.environment.database.put_value(
                 PART_LINKS,
                 encode_key(range.file_key, range.last_version),

@@ -2,7 +2,7 @@
 
 use async_trait::async_trait;
 use meshdrive_core::environment::MonotonicTime;
-use meshdrive_core::ids::{DirectoryId, FileKey, NameHash, ShardId};
+use meshdrive_core::ids::{DirectoryId, FileKey, NameHash, RosterVersion, ShardId};
 
 use crate::gossip::ReadError;
 use crate::gossip::messages::{Change, Coverage, PartRange};
@@ -59,6 +59,9 @@ pub(crate) trait HeadSource: Send + Sync {
 
     /// Waits until the feed has the watched changes that lead to the local heads. Returns `false` at `deadline`.
     async fn flush_feed(&self, deadline: MonotonicTime) -> bool;
+
+    /// Returns when every stored head includes what was certified before the roster record `checkpoint`.
+    async fn sync_stored_heads(&self, checkpoint: RosterVersion);
 
     fn list_unsynced_shards(&self) -> Vec<ShardId>;
 }

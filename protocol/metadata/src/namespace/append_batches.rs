@@ -15,7 +15,7 @@ use meshdrive_core::ancestry::Ancestry;
 use meshdrive_core::certificate::CertifiedRecord;
 use meshdrive_core::entry::{Entry, EntryKind, compute_delegation_digest};
 use meshdrive_core::environment::MonotonicTime;
-use meshdrive_core::ids::{FileKey, KeyVersion, PeerId, RequestId, Signature, Slot};
+use meshdrive_core::ids::{FileKey, KeyVersion, PeerId, RequestId, RosterVersion, Signature, Slot};
 use meshdrive_core::interface::{DriveError, DriveResult, VersionInfo};
 use meshdrive_core::record::LogId;
 use meshdrive_core::roster::Role;
@@ -40,6 +40,8 @@ pub struct AppendOrigin {
     pub links: Vec<PathLink>,
     /// The result of [`PendingWrite::build_ancestry`].
     pub ancestry: Ancestry,
+    /// The result of [`PendingWrite::record_departure`].
+    pub departure: RosterVersion,
 }
 
 /// The appends of a batch that are saved, by this commit or by an earlier one.
@@ -145,7 +147,9 @@ impl BatchBuilder<'_> {
     }
 
     async fn commit_batch(&mut self, request: CommitRequest) -> Result<Committed, CommitError<DriveError>> {
-        let mut commit = self.namespace.consensus.proposer.begin_commit(request, QueueWait::WhileProgressing).await?;
+        let commit = self.namespace.consensus.proposer.begin_commit(request, QueueWait::WhileProgressing).await?;
+        let departure = self.origins.iter().map(|origin| origin.departure).min().unwrap_or_default();
+        let mut commit = commit.with_departure(Arc::new(departure.into()));
         loop {
             match commit.prepare().await? {
                 Step::Build(context) => commit.propose(self.build_draft(&context).await).await?,
@@ -207,6 +211,11 @@ impl BatchBuilder<'_> {
 }
 
 impl PendingWrite<'_> {
+    /// Returns this peer's roster version when the write first left it, which may be now.
+    pub fn record_departure(&self) -> RosterVersion {
+        *self.departure.get_or_init(|| self.namespace.roster.get_roster().version)
+    }
+
     /// Returns the ID under which the write is committed.
     pub fn get_request_id(&self) -> RequestId {
         self.request_id

@@ -150,7 +150,10 @@ impl PendingWrite<'_> {
         let commit = self.namespace.consensus.proposer.begin_commit(request, queue_wait).await;
         let commit = commit.map_err(|error| self.namespace.convert_consensus_error(error))?;
         let parent = self.get_unconfirmed_parent();
-        let commit = commit.with_base_version(self.get_base_version()).with_parent_intent(parent.is_some());
+        let commit = commit
+            .with_base_version(self.get_base_version())
+            .with_parent_intent(parent.is_some())
+            .with_departure(self.departure.clone());
         WriteCommit::new(self, commit, parent)
     }
 

@@ -46,14 +46,23 @@ impl Namespace {
         let directory_id = location.file_key.directory;
         let cursor = BoundCursor::get_position(&cursor, directory_id, path)?.copied();
         let (newest_version, span) = (newest.entry.version, length as Version - 1);
-        let (range, final_version) = if selection.is_newest_first {
-            let last = cursor.map_or(newest_version, |cursor| cursor.saturating_sub(1).min(newest_version));
-            (last.saturating_sub(span).max(1)..=last, 1)
-        } else {
-            let first = cursor.unwrap_or(0).min(newest_version) + 1;
-            (first..=newest_version.min(first + span), newest_version)
+        let mut first_version = 1;
+        let (mut versions, range, final_version) = loop {
+            let range = if selection.is_newest_first {
+                let last = cursor.map_or(newest_version, |cursor| cursor.saturating_sub(1).min(newest_version));
+                last.saturating_sub(span).max(1)..=last
+            } else {
+                let first = first_version.max(cursor.unwrap_or(0).min(newest_version) + 1);
+                first..=newest_version.min(first + span)
+            };
+            let (versions, collected) = self.read_history(location.file_key, range.clone(), policy.timeout).await?;
+            first_version = collected + 1;
+            if selection.is_newest_first {
+                break (versions, range, first_version);
+            } else if collected == 0 || !versions.is_empty() {
+                break (versions, range, newest_version);
+            }
         };
-        let mut versions = self.read_past_versions(location.file_key, range.clone(), policy.timeout).await?;
         let mut last_version = *range.end();
         if selection.is_newest_first {
             versions.reverse();

@@ -308,8 +308,10 @@ impl OrphanRecovery {
         let policy = ReadPolicy::new(Consistency::Latest, DEFAULT_TIMEOUT);
         let source = self.namespace.begin_write_on(orphan)?;
         if self.namespace.read_entry(destination.get_file_key(), policy).await?.is_some() {
-            let first = self.namespace.read_past_version(destination.get_file_key(), 1, DEFAULT_TIMEOUT).await?;
-            if first.manifest.request_fingerprint == Some(build_copy_operation(orphan).compute_fingerprint()) {
+            let first =
+                self.namespace.read_past_versions(destination.get_file_key(), 1..=1, DEFAULT_TIMEOUT).await?.pop();
+            let fingerprint = first.and_then(|first| first.manifest.request_fingerprint);
+            if fingerprint == Some(build_copy_operation(orphan).compute_fingerprint()) {
                 return source.commit_deletion().await.map(drop);
             }
         }

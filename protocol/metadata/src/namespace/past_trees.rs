@@ -51,16 +51,24 @@ impl Namespace {
         }
         // The result is `found` or one of the versions in `first..end`.
         let (mut found, mut first, mut end) = (None, 1, newest.entry.version);
-        let mut window_end = end;
+        let (mut window_end, mut collected_version) = (end, 0);
         while first < end {
             let window_start = window_end.saturating_sub(SEARCH_WINDOW_LENGTH).max(first);
-            let window = self.read_past_versions(newest.file_key, window_start..=window_end - 1, timeout).await?;
+            let (window, collected) =
+                self.read_history(newest.file_key, window_start..=window_end - 1, timeout).await?;
+            (collected_version, first) = (collected_version.max(collected), first.max(collected + 1));
             match window.into_iter().rfind(is_saved) {
                 Some(version) if version.entry.version < window_end - 1 => return Ok(Some(version)),
                 Some(version) => (found, first) = (Some(version), window_end),
+                None if collected + 1 >= window_end => {}
                 None => end = window_start,
             }
             window_end = end.min(first.midpoint(end) + SEARCH_WINDOW_LENGTH / 2);
+        }
+        // A collected version may be from before `time_ns`, so the file need not have been absent.
+        if collected_version > found.as_ref().map_or(0, |found| found.entry.version) {
+            let detail = format!("the history of {:?} at that time is past the retention period", newest.manifest.name);
+            return Err(DriveError::InvalidRequest(detail));
         }
         Ok(found)
     }
@@ -132,7 +140,11 @@ impl Namespace {
         let FileVersion { file_key, entry, .. } = version;
         let may_be_directory = entry.directory_id.is_some() || entry.transaction.is_some();
         let directory_id = match version.is_tombstone() && may_be_directory {
-            true => self.read_past_version(*file_key, entry.version - 1, timeout).await?.get_directory_id(),
+            true => match self.read_past_version(*file_key, entry.version - 1, timeout).await {
+                // No version of a directory is collected.
+                Err(DriveError::NotFound { .. }) => None,
+                result => result?.get_directory_id(),
+            },
             false => version.get_directory_id(),
         };
         Ok(if directory_id.is_some() { FileKind::Directory } else { FileKind::File })

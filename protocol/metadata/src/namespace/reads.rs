@@ -340,16 +340,20 @@ impl Namespace {
         }
     }
 
-    /// Reads `version`, which is known to exist, from the acceptors.
+    /// Reads `version`, which is known to have existed, from the acceptors. It is `not_found` if it is collected.
     pub(crate) async fn read_past_version(
         &self,
         file_key: FileKey,
         version: Version,
         timeout: Duration,
     ) -> DriveResult<FileVersion> {
-        let found = self.read_past_versions(file_key, version..=version, timeout).await?.pop();
-        found.ok_or_else(|| {
-            DriveError::Unavailable(format!("no acceptor returned version {version} of file {file_key}"))
+        let (mut versions, collected_version) = self.read_history(file_key, version..=version, timeout).await?;
+        versions.pop().ok_or_else(|| match collected_version {
+            0 => DriveError::Unavailable(format!("no acceptor returned version {version} of file {file_key}")),
+            _ => DriveError::NotFound {
+                detail: format!("version {version} is past the retention period"),
+                version: None,
+            },
         })
     }
 
@@ -360,12 +364,23 @@ impl Namespace {
         versions: RangeInclusive<Version>,
         timeout: Duration,
     ) -> DriveResult<Vec<FileVersion>> {
+        Ok(self.read_history(file_key, versions, timeout).await?.0)
+    }
+
+    /// Like [`Self::read_past_versions`], and also returns the newest collected version if one of `versions` is, or else 0.
+    pub(crate) async fn read_history(
+        &self,
+        file_key: FileKey,
+        versions: RangeInclusive<Version>,
+        timeout: Duration,
+    ) -> DriveResult<(Vec<FileVersion>, Version)> {
         if versions.is_empty() {
-            return Ok(Vec::new());
+            return Ok((Vec::new(), 0));
         }
-        let entries = self.consensus.reader.read_versions(file_key, versions, timeout).await;
-        let entries = entries.map_err(|error| self.convert_consensus_error(error))?;
-        entries.into_iter().map(|entry| self.open_any_version(file_key, entry, "")).collect()
+        let history = self.consensus.reader.read_past_entries(file_key, versions, timeout).await;
+        let history = history.map_err(|error| self.convert_consensus_error(error))?;
+        let versions = history.entries.into_iter().map(|entry| self.open_any_version(file_key, entry, ""));
+        Ok((versions.collect::<DriveResult<_>>()?, history.collected_version))
     }
 
     /// Returns one page of the directory at `path`, in the state that `selection` names.

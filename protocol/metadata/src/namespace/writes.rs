@@ -67,6 +67,7 @@ pub struct PendingWrite<'a> {
     pub(crate) path_status: Arc<PathStatus>,
     /// Whether the log is known to have an earlier call with the same idempotency key.
     pub(crate) is_saved: bool,
+    pub(crate) departure: meshdrive_consensus::paxos::Departure,
 }
 
 /// What this peer knows of a log before its Prepare.
@@ -117,6 +118,7 @@ impl Namespace {
             links: Vec::new(),
             path_status: Arc::default(),
             is_saved: false,
+            departure: Default::default(),
         }
     }
 }

@@ -124,6 +124,7 @@ pub(crate) fn check_change(
                 check_boot_ids(acceptor_set)
             })
         }
+        RosterChange::Checkpoint(_) => check_shard_changes::<()>(roster, writer, &[], |_, _, _| Ok(())),
         RosterChange::BeginEpoch(plan) => {
             check_shard_changes(roster, writer, &plan.shards, |_, _, _| Ok(()))?;
             check_epoch_plan(roster, plan)

@@ -76,6 +76,9 @@ pub enum Rule {
     HoldersKeepContent,
     /// A version expires only after it has been superseded for the retention period, and then stays expired.
     ExpiryIsDecided,
+    /// A version is collected only after it has been superseded for the retention period and its content has expired.
+    /// No directory's version is.
+    RecordsAreRetained,
     /// The visibility filter counts only holders that have given a receipt or such a vote.
     CountedHoldersHaveContent,
     /// When a drained server is removed, the newest versions that it holds are on 3 other hosts.

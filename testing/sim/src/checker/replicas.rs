@@ -301,6 +301,26 @@ impl Model {
         self.replicas.expired_versions.get(&file_key).is_none_or(|&expired_version| version > expired_version)
     }
 
+    /// Checks that the versions of `file_key` up to `last_version` may be missing from its history.
+    pub fn check_collected(&mut self, roster: &Roster, file_key: FileKey, last_version: Version) -> CheckResult {
+        let retention = Duration::from_secs(roster.retention_seconds).div_f64(MAX_CLOCK_RATE);
+        let get_root = |entry: &Entry| entry.content.as_ref().map(|content| content.root);
+        let (collected, later) = self.get_entries(file_key).split_at(last_version as usize);
+        for entry @ &Entry { version, .. } in collected {
+            let end_time = self.replicas.start_times.get(&(file_key, version + 1));
+            let is_old = end_time.is_some_and(|&end_time| self.world.get_time() >= end_time + retention);
+            let has_content = get_root(entry).is_some() && self.is_needed(file_key, version);
+            let is_named = !has_content || later.iter().any(|later| get_root(later) == get_root(entry));
+            ensure!(
+                is_old && is_named && entry.directory_id.is_none(),
+                RecordsAreRetained,
+                "version {version} of {file_key:?} is collected, and was superseded at {end_time:?}"
+            );
+        }
+        (last_version > 0).then(|| self.count_event("histories with collected versions"));
+        Ok(())
+    }
+
     /// Checks that no version has expired early, and that each server still has the others for which it gave a receipt,
     /// unless it lost its disk.
     pub fn check_holders(&mut self, roster: &Roster) -> CheckResult {

@@ -49,6 +49,8 @@ pub async fn run_clients(cluster: &Arc<Cluster>, history: &Arc<HistoryChecker>) 
     let Cluster { world, plan, .. } = &**cluster;
     let mut mix = [[Save; 8], [Save; 8], [ReadLatest; 8], [ReadLocal; 8]].concat();
     mix.extend([Move, Move, ChangeRole, ChangeDraining].into_iter().filter(|_| world.generate_bool(0.4)));
+    // Checkpoints make many branches. Two that differ in an acceptor can both keep a quorum, and then need an admin.
+    mix.retain(|operation| !plan.profile.collects_records || !matches!(operation, ChangeDraining));
     while cluster.is_workload_running() {
         let operation = world.generate_choice(&mix);
         let peer = match operation {
@@ -168,13 +170,15 @@ async fn run_call<T: Send + 'static, F: Future<Output = Result<T, String>> + Sen
     cluster.world.spawn_on(peer, operation(call)).await.map_err(|_| format!("peer {peer} has restarted"))?
 }
 
-/// Returns whether `entry` is the version with its number in the history of `file_key`.
-async fn has_version(cluster: &Cluster, file_key: FileKey, entry: Option<&Entry>) -> bool {
+/// Returns whether `entry` is the version with its number in the history of `file_key`, or `None` if that is collected.
+async fn has_version(cluster: &Cluster, file_key: FileKey, entry: Option<&Entry>) -> Option<bool> {
     let version = entry.map_or(0, |entry| entry.version);
     let read = async move |services: Arc<Services>| {
-        services.consensus.reader.read_versions(file_key, version..=version, DEFAULT_TIMEOUT).await
+        services.consensus.reader.read_past_entries(file_key, version..=version, DEFAULT_TIMEOUT).await
     };
-    cluster.run_on_peer(ADMIN_PEER, read).await.and_then(Result::ok).unwrap_or_default().first() == entry
+    let Some(Ok(history)) = cluster.run_on_peer(ADMIN_PEER, read).await else { return Some(entry.is_none()) };
+    let is_collected = cluster.plan.profile.collects_records && history.collected_version > 0;
+    (!is_collected).then(|| history.entries.first() == entry)
 }
 
 /// Checks that all peers reach one roster and the same versions, that those have every save, and that saves go on.
@@ -196,7 +200,7 @@ pub async fn verify_convergence(cluster: &Arc<Cluster>, history: &Arc<HistoryChe
         for (peer, record) in dropped {
             // The history keeps a record whose successors up to the head are lost, so it need not be an ancestor.
             ensure!(
-                has_version(cluster, file_key, record.entry.as_ref()).await,
+                has_version(cluster, file_key, record.entry.as_ref()).await == Some(true),
                 UndoneHeadsAreHandedOver,
                 "peer {peer} has dropped slot {} of {file_key:?} silently",
                 record.slot
@@ -205,7 +209,7 @@ pub async fn verify_convergence(cluster: &Arc<Cluster>, history: &Arc<HistoryChe
         let stored_saves = history.history.lock().list_stored_ancestors(file_key, head);
         for record in stored_saves {
             ensure!(
-                has_version(cluster, file_key, record.list_new_entries().pop()).await,
+                has_version(cluster, file_key, record.list_new_entries().pop()).await != Some(false),
                 BackupsKeepSaves,
                 "the history omits the save in slot {} of {file_key:?}",
                 record.slot

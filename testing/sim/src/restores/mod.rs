@@ -20,13 +20,13 @@ use crate::checker::CheckResult;
 use crate::cluster::Cluster;
 use crate::healing::wait_until;
 use crate::plan::{CACHE_SIZES, CHUNK_SIZE, Plan, SHORT_REPAIR_DELAY_SECONDS, Topology};
-use crate::profile::{LONG_RETENTION_SECONDS, PROFILES};
+use crate::profile::{LONG_RETENTION_SECONDS, PROFILES, RECORD_PROFILES};
 use crate::random::Distributions;
 
 /// The length of the workload, in paces. A cold start takes a few.
 const WORKLOAD_PACE_COUNT: u32 = 80;
 
-pub fn generate_plan(world: &World) -> Plan {
+pub fn generate_plan(world: &World, collects_records: bool) -> Plan {
     let server_count = world.generate_choice(&[4, 5, 5, 6, 7, 7]);
     // With spare servers, two roster branches could each replace most acceptors, and only an admin can choose then.
     let has_short_delay = server_count <= 5 && world.generate_bool(0.4);
@@ -36,14 +36,16 @@ pub fn generate_plan(world: &World) -> Plan {
         site_count: world.generate_choice(&[1, 3]),
         shard_count: world.generate_choice(&[1, 1, 2]),
         repair_delay_seconds: if has_short_delay { SHORT_REPAIR_DELAY_SECONDS } else { 3600 },
-        retention_seconds: LONG_RETENTION_SECONDS,
+        retention_seconds: if collects_records { 1 } else { LONG_RETENTION_SECONDS },
         chunk_size: CHUNK_SIZE,
         cache_sizes: &CACHE_SIZES,
     };
     let latency = world.generate_milliseconds(0.5..=30.0);
-    let pace = latency * 2 + Duration::from_millis(world.generate_choice(&[100, 200, 400]));
+    // Backups and outages must outlast the lifetime of records.
+    let pace_factor = if collects_records { 3 } else { 1 };
+    let pace = latency * 2 + Duration::from_millis(world.generate_choice(&[100, 200, 400])) * pace_factor;
     Plan {
-        profile: PROFILES[0],
+        profile: if collects_records { RECORD_PROFILES[0] } else { PROFILES[0] },
         topology,
         latency,
         pace,

@@ -150,9 +150,11 @@ impl Client {
         let timeout = self.timeout;
         let newest = self.read_version(file_key, ReadPolicy::new(Consistency::Local, timeout)).await?;
         self.run_read(async move |services, checker| {
-            let entries = services.consensus.reader.read_versions(file_key, 1..=newest, timeout).await.ok()?;
+            let history = services.consensus.reader.read_past_entries(file_key, 1..=newest, timeout).await.ok()?;
+            let (entries, collected_version) = (history.entries, history.collected_version);
             checker.check(|model| {
-                let is_complete = entries.iter().map(|entry| entry.version).eq(1..=newest);
+                model.check_collected(&services.roster.get_roster(), file_key, collected_version)?;
+                let is_complete = entries.iter().map(|entry| entry.version).eq(collected_version + 1..=newest);
                 ensure!(is_complete, LinearHistory, "the history of {file_key:?} is not versions 1 to {newest}");
                 entries.iter().try_for_each(|entry| model.check_decided_entry(file_key, entry))
             });

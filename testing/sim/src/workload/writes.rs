@@ -204,7 +204,7 @@ impl Write {
 impl Client {
     /// Calls the peer with `write`, and retries an unknown outcome with the same key on any peer of the same member.
     pub async fn submit_write(&self, write: Write) -> DriveResult<()> {
-        self.submit_calls(write, MAX_CALL_COUNT).await
+        self.submit_calls(write, if self.cluster.plan.profile.collects_records { 1 } else { MAX_CALL_COUNT }).await
     }
 
     /// Like [`Self::submit_write`], without any repetition.

@@ -153,6 +153,8 @@ pub async fn run_faults_within(
     let mut deployment = options.deployment.clone();
     deployment.fleet.settings.splice(..0, DEFAULT_SETTINGS.map(String::from));
     deployment.fleet.settings.extend(options.retention.map(|retention| format!("retention={}", retention.as_secs())));
+    // The audit reads every version's record, and clients repeat their keys for minutes.
+    deployment.fleet.keeps_records = options.retention.is_some();
     deployment.spare_count = SPARE_SERVER_COUNT;
     deployment.has_procedure_spares = !options.procedures.is_empty();
     deployment.first_binary.clone_from(&options.upgrade_from);

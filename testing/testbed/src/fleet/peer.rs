@@ -92,6 +92,14 @@ impl Peer {
     }
 
     fn spawn_process(&self) -> Result<Child> {
+        const LIFETIME_SETTING: &str = "min_record_lifetime = \"1d\"\n";
+        let config_path = self.data_directory.join("config.toml");
+        if self.spec.keeps_records
+            && let Ok(config) = std::fs::read_to_string(&config_path)
+            && !config.contains(LIFETIME_SETTING)
+        {
+            std::fs::write(config_path, LIFETIME_SETTING.to_owned() + &config)?;
+        }
         let log = File::options().create(true).append(true).open(&self.log_path)?;
         let mut command = self.spawner.build_command();
         command.args(["serve", "--data-dir"]).arg(&self.data_directory).stdout(log.try_clone()?).stderr(log);

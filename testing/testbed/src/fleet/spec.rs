@@ -45,6 +45,9 @@ pub struct PeerSpec {
     pub download_limit: Option<u64>,
     /// Bytes of evictable chunks.
     pub cache_quota: Option<u64>,
+    /// Whether the peer keeps superseded records for a day, whatever the retention period is.
+    #[serde(skip)]
+    pub keeps_records: bool,
 }
 
 /// One `[[site]]` table.
@@ -110,6 +113,7 @@ impl FleetSpec {
                 upload_limit: None,
                 download_limit: None,
                 cache_quota: None,
+                keeps_records: false,
             }
         });
         Self { name: "testbed".to_owned(), chunk_size: None, extra: toml::Table::new(), peers: peers.collect(), sites }

@@ -122,7 +122,11 @@ impl Acceptor {
         let entry = head.and_then(|head| head.entry.as_ref());
         let Some(intent) = head.and_then(Record::get_intent) else { return Ok(entry) };
         let mut retry = Retry::new(&self.environment, &self.metrics, STEP_TIMEOUT);
-        let is_committed = Box::pin(self.reader.read_outcome(intent, &mut retry)).await?;
+        let is_committed = match Box::pin(self.reader.read_outcome(intent, &mut retry)).await {
+            // Had the transaction committed, the next slot would be decided, and this vote could not change it.
+            Err(Rejection::Collected) => Some(false),
+            result => result?,
+        };
         let is_committed =
             is_committed.ok_or_else(|| Rejection::from_transient("the intent at its head is unsettled"))?;
         Ok(if is_committed { Some(&intent.entry) } else { entry })

@@ -101,6 +101,7 @@ impl Acceptor {
             Some(record) if record.signature == query.signature => HeadVerdict::Kept,
             Some(_) => HeadVerdict::Missing,
             None if iterate_ancestors().any(|record| has_epoch(record.roster_version)) => HeadVerdict::Kept,
+            None if self.history.has_collected_ancestor(query) => HeadVerdict::Kept,
             _ if has_vote => HeadVerdict::Undecided,
             _ => HeadVerdict::Missing,
         }

@@ -109,8 +109,10 @@ impl Acceptor {
         let Some(head) = head.filter(|_| is_free) else { return is_free };
         let mut request_ids = list_request_ids(record);
         request_ids.extend(record.get_parent_intent().map(|intent| intent.entry.request_id));
-        let is_new_request =
-            self.history.is_complete(&head) && self.find_requests(&head.signed, &request_ids).is_empty();
+        // Only under the same horizon has the writer checked that no earlier record of its call is collected.
+        let is_new_request = shard.roster.get_log_checkpoints(record.log).get_last() <= record.roster_version
+            && self.history.is_complete(&head)
+            && self.find_requests(&head.signed, &request_ids).is_empty();
         // A takeover needs the timers of a quorum.
         let continues_live_lease =
             || record.lease_epoch == head.lease_epoch && !self.get_lease_remaining(shard, &head).is_zero();

@@ -7,7 +7,7 @@ use meshdrive_core::epoch::EpochId;
 use meshdrive_core::ids::{FileKey, PeerId, ShardId, Slot};
 use meshdrive_core::record::{LogId, Record, SignedRecord};
 
-use super::{GAPS, History, PAGE_LENGTH, RECORDS, REQUESTS, list_request_ids};
+use super::{COLLECTED_PREFIXES, GAPS, HEAD_STAMPS, History, PAGE_LENGTH, RECORDS};
 use crate::paxos::client::PAGE_TIMEOUT;
 use crate::paxos::messages::{ReadRecords, RecordPage, Rejection, SlotRange};
 
@@ -37,7 +37,10 @@ impl History {
             let mut batch = WriteBatch::default();
             for head in heads {
                 if let Some(file_key) = head.get_file_key() {
-                    self.put_gap(&SlotRange { file_key, slots: 1..=head.slot - 1 }, &mut batch);
+                    self.put_gap(
+                        &SlotRange { file_key, slots: self.get_first_slot(file_key)..=head.slot - 1 },
+                        &mut batch,
+                    );
                 }
             }
             self.database.write(batch);
@@ -92,7 +95,7 @@ impl History {
         {
             return Ok(());
         }
-        let page = RecordPage { records: vec![record.clone()], is_truncated: false };
+        let page = RecordPage { records: vec![record.clone()], is_truncated: false, collection: None };
         let mut gaps = self.database.scan_prefix::<SlotRange>(GAPS, &self.encode_key(file_key, &[]), None, usize::MAX);
         gaps.retain(|(_, gap)| gap.slots.contains(&record.slot));
         gaps.iter().try_for_each(|(_, gap)| self.fill_gap(gap, &page))
@@ -104,6 +107,9 @@ impl History {
     pub fn rewind_log(&self, file_key: FileKey, head_slot: Slot, batch: &mut WriteBatch) {
         let gaps = self.database.iterate_prefix::<SlotRange>(GAPS, self.encode_key(file_key, &[]));
         gaps.for_each(|(key, _)| batch.delete(GAPS, key));
+        [COLLECTED_PREFIXES, HEAD_STAMPS]
+            .into_iter()
+            .for_each(|table| batch.delete(table, self.encode_key(file_key, &[])));
         self.delete_records(&SlotRange { file_key, slots: head_slot..=Slot::MAX }, batch);
         self.put_gap(&SlotRange { file_key, slots: 1..=head_slot.saturating_sub(1) }, batch);
     }
@@ -114,18 +120,27 @@ impl History {
         gaps.for_each(|(_, gap)| self.delete_records(&gap, batch));
     }
 
-    fn delete_records(&self, &SlotRange { file_key, ref slots }: &SlotRange, batch: &mut WriteBatch) {
+    pub(super) fn delete_records(&self, &SlotRange { file_key, ref slots }: &SlotRange, batch: &mut WriteBatch) {
         let [start, end] = [slots.start(), slots.end()].map(|slot| self.encode_key(file_key, &slot.to_be_bytes()));
-        for (key, value) in self.database.scan(RECORDS, Bound::Included(&start), Bound::Included(&end), usize::MAX) {
-            batch.delete(RECORDS, key);
-            let request_ids = list_request_ids(&self.database.decode_value::<SignedRecord>(&value));
-            request_ids.iter().for_each(|id| batch.delete(REQUESTS, self.encode_key(file_key, &id.0)));
+        for (_, value) in self.database.scan(RECORDS, Bound::Included(&start), Bound::Included(&end), usize::MAX) {
+            self.delete_record(file_key, &self.database.decode_value::<SignedRecord>(&value), batch);
         }
     }
 
     /// Copies every record that `source`, whose state must have `epoch`, has in this peer's gaps of `shard`. Returns
     /// whether it sent a request, which it does not without gaps.
     pub async fn fill_gaps(&self, shard: ShardId, source: PeerId, epoch: EpochId) -> Result<bool, Rejection> {
+        self.fill_gaps_from(shard, source, epoch, true).await
+    }
+
+    /// Like [`Self::fill_gaps`]. What `source` has collected ends gaps only if its heads `are_ancestors` of this peer's.
+    pub async fn fill_gaps_from(
+        &self,
+        shard: ShardId,
+        source: PeerId,
+        epoch: EpochId,
+        are_ancestors: bool,
+    ) -> Result<bool, Rejection> {
         let (mut after, mut has_asked): (Option<Vec<u8>>, _) = (None, false);
         let own_epoch = self.heads.get_state_epoch(shard);
         loop {
@@ -142,11 +157,19 @@ impl History {
             if pages.is_empty() {
                 return Err(Rejection::Unavailable(format!("peer {source} sent no page of history")));
             }
+            let iterate_reports = || pages.iter().filter_map(|page| page.collection.as_ref());
+            if let Some(position) = iterate_reports().map(|report| report.roster).max_by_key(|it| it.version) {
+                self.roster.fetch_position(position, source, PAGE_TIMEOUT).await.map_err(Rejection::from_transient)?;
+            }
             if self.heads.get_state_epoch(shard) != own_epoch {
                 return Err(Rejection::Outdated);
             }
             for ((key, gap), page) in keys.into_iter().zip(&request.0).zip(&pages) {
                 self.fill_gap(gap, page)?;
+                let prefix = page.collection.as_ref().map(|report| &report.prefix).filter(|_| are_ancestors);
+                if let Some(prefix) = prefix.filter(|prefix| prefix.first_slot > *gap.slots.start()) {
+                    self.adopt_prefix(gap.file_key, prefix);
+                }
                 if page.is_truncated {
                     break;
                 }

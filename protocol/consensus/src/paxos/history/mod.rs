@@ -2,8 +2,10 @@
 //!
 //! A head moves here, with its request IDs, in the database write that replaces it. If the new head skips slots, the
 //! same write records the gap. An acceptor votes in slot `n + 1` only while its head is at slot `n`, so each record
-//! below a decided one is in the history of a quorum. A lookup at any quorum is therefore complete despite gaps.
+//! below a decided one is in the history of a quorum. A lookup at any quorum is therefore complete despite gaps,
+//! for the records that were superseded after the horizon.
 
+mod collection;
 mod gaps;
 mod versions;
 
@@ -12,6 +14,7 @@ use std::sync::Arc;
 
 use meshdrive_core::certificate::CertifiedRecord;
 use meshdrive_core::codec::encode;
+use meshdrive_core::disk_mutex::DiskMutex;
 use meshdrive_core::environment::{Database, Environment, Table, WriteBatch, get_prefix_end};
 use meshdrive_core::epoch::EpochId;
 use meshdrive_core::ids::{FileKey, RequestId, ShardId, Slot};
@@ -19,6 +22,7 @@ use meshdrive_core::record::{LogId, Record, RecordKind, SignedRecord};
 use meshdrive_roster::RosterStore;
 use tokio::sync::Semaphore;
 
+use self::collection::{COLLECTED_PREFIXES, HEAD_STAMPS};
 use crate::heads::HeadStore;
 use crate::paxos::messages::{ReadRecords, ReadVersions, RecordPage, SlotRange, VersionPage};
 
@@ -42,6 +46,8 @@ pub struct History {
     roster: Arc<RosterStore>,
     heads: Arc<HeadStore>,
     transfer_permits: Semaphore,
+    /// Serializes the updates of collected prefixes.
+    prefix_lock: DiskMutex<()>,
 }
 
 /// Returns the request IDs that `record` decides. An intent's entry is not among them, since it may be aborted.
@@ -54,7 +60,14 @@ pub fn list_request_ids(record: &Record) -> Vec<RequestId> {
 impl History {
     pub fn start(environment: Environment, roster: Arc<RosterStore>, heads: Arc<HeadStore>) -> Arc<Self> {
         let (database, transfer_permits) = (environment.database.clone(), Semaphore::new(MAX_CONCURRENT_TRANSFERS));
-        let history = Arc::new(Self { environment, database, roster, heads, transfer_permits });
+        let history = Arc::new(Self {
+            environment,
+            database,
+            roster,
+            heads,
+            transfer_permits,
+            prefix_lock: DiskMutex::default(),
+        });
         history.serve_requests();
         history
     }
@@ -85,6 +98,11 @@ impl History {
         for request_id in list_request_ids(record) {
             batch.put(REQUESTS, self.encode_key(file_key, &request_id.0), &record.slot);
         }
+    }
+
+    fn delete_record(&self, file_key: FileKey, record: &Record, batch: &mut WriteBatch) {
+        batch.delete(RECORDS, self.encode_key(file_key, &record.slot.to_be_bytes()));
+        list_request_ids(record).iter().for_each(|id| batch.delete(REQUESTS, self.encode_key(file_key, &id.0)));
     }
 
     /// Returns the record below the head that has `request_id`.
@@ -150,11 +168,15 @@ impl History {
                 byte_count += encode(&record).len();
                 records.push(record);
                 if byte_count >= REPLY_BYTES {
-                    pages.push(RecordPage { records, is_truncated: true });
+                    pages.push(RecordPage {
+                        records,
+                        is_truncated: true,
+                        collection: self.report_collection(range.file_key),
+                    });
                     return pages;
                 }
             }
-            pages.push(RecordPage { records, is_truncated: false });
+            pages.push(RecordPage { records, is_truncated: false, collection: self.report_collection(range.file_key) });
         }
         pages
     }
@@ -164,7 +186,7 @@ impl History {
         let prefix = shard.0.to_be_bytes();
         let end = get_prefix_end(&prefix);
         let mut batch = WriteBatch::default();
-        for table in [GAPS, REQUESTS, RECORDS] {
+        for table in [COLLECTED_PREFIXES, HEAD_STAMPS, GAPS, REQUESTS, RECORDS] {
             let rows =
                 self.database.scan(table, Bound::Included(&prefix), end.as_ref().map(Vec::as_slice), PAGE_LENGTH);
             rows.into_iter().for_each(|(key, _)| batch.delete(table, key));

@@ -41,7 +41,7 @@ impl History {
             }
             previous = Some(record);
         }
-        VersionPage { entries, open_intents }
+        VersionPage { entries, open_intents, collection: self.report_collection(file_key) }
     }
 
     /// Returns the lowest slot from which on every record here has at least `version`.

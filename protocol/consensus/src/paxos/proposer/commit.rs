@@ -4,13 +4,13 @@ mod fast_attempt;
 
 use std::collections::BTreeSet;
 use std::pin::pin;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use futures::future::{Either, select};
 use futures::{StreamExt, stream};
 use meshdrive_core::entry::Entry;
 use meshdrive_core::environment::{MonotonicTime, wait_until};
-use meshdrive_core::ids::{KeyVersion, RequestId, Slot, Version};
+use meshdrive_core::ids::{KeyVersion, RequestId, RosterVersion, Slot, Version};
 use meshdrive_core::link::LinkClaim;
 use meshdrive_core::record::{LogId, SignedRecord};
 
@@ -32,6 +32,11 @@ const MAX_ATTEMPTS_WITHOUT_EXCLUSIVE_PERIOD: u32 = 3;
 /// All losers of a slot learn its record at the same time, and would split the votes of the next one. So each waits for
 /// the rest of its round divided by this, which keeps them in order.
 const RETRY_SPACING_DIVISOR: u32 = 3;
+
+/// The roster version of a peer when the first record of a call left it. All commits of the call share it.
+///
+/// Once the horizon is later, that record may have been decided and collected, so its request ID proves nothing.
+pub type Departure = Arc<OnceLock<RosterVersion>>;
 
 /// Why one attempt of a commit has no result.
 enum Failure {
@@ -72,6 +77,7 @@ impl Proposer {
             is_slot_fixed: false,
             links: Vec::new(),
             attested_slot: None,
+            departure: Departure::default(),
             proposer: self,
             request,
             base_version,
@@ -124,6 +130,7 @@ pub struct Commit<'a> {
     links: Vec<LinkClaim>,
     /// See [`Self::get_attested_slot`].
     attested_slot: Option<Slot>,
+    departure: Departure,
     retry: Retry<'a>,
     state: State<'a>,
     /// The slot for which a record of this call has left the peer, until the slot is known to hold another.
@@ -189,6 +196,20 @@ impl<'a> Commit<'a> {
     /// Returns `None` unless attestations have confirmed the links. Otherwise they did so after the returned slot was decided.
     pub fn get_attested_slot(&self) -> Option<Slot> {
         self.attested_slot.filter(|_| !self.links.is_empty())
+    }
+
+    /// Makes this commit one of the call that has `departure`.
+    pub fn with_departure(self, departure: Departure) -> Self {
+        Self { departure, ..self }
+    }
+
+    /// Fails if a record of this call may be collected under the roster of `view`, which does not show one.
+    fn check_horizon(&self, view: &QuorumView) -> Result<(), ConsensusError> {
+        let horizon = view.roster.get_log_checkpoints(view.log).get_horizon();
+        match self.departure.get().is_some_and(|&version| version < horizon) {
+            true => Err(self.report_unknown_outcome()),
+            false => Ok(()),
+        }
     }
 
     /// Makes the commit fail, without another ballot, once the slot of its first proposal holds another record.
@@ -343,7 +364,8 @@ impl<'a> Commit<'a> {
             proposer.reader.read_quorum(*log, vec![*request_id], &mut self.retry).await
         };
         let mut view = view.await.map_err(|_| self.report_unknown_outcome())?;
-        self.adopt_result(&mut view).await.map_err(|_| self.report_unknown_outcome())
+        let is_decided = self.adopt_result(&mut view).await.map_err(|_| self.report_unknown_outcome())?;
+        if is_decided { Ok(true) } else { self.check_horizon(&view).map(|()| false) }
     }
 
     /// Takes the record of `view` that has the request ID as the result. Returns whether there is one.
@@ -412,6 +434,7 @@ impl<'a> Commit<'a> {
             }
             return Ok(None);
         }
+        self.check_horizon(&prepared.view)?;
         if is_fast && self.open_slot <= Some(prepared.view.get_head_slot()) {
             // Another record has taken the slot, which is the only one that the promises have closed.
             return Err(Rejection::Outdated.into());
@@ -441,6 +464,7 @@ impl<'a> Commit<'a> {
 
     /// Checks the lease of `view`, and describes it for the next draft.
     async fn build_context(&self, view: &QuorumView) -> Result<BuildContext, Failure> {
+        self.check_horizon(view)?;
         view.check_claim(self.request.claim, self.proposer.environment.peer_id)?;
         self.proposer.check_server_count(view.log)?;
         self.proposer.check_acceptor_count(view.log)?;
@@ -510,6 +534,7 @@ impl<'a> Commit<'a> {
     }
 
     fn record_departure(&mut self, proposal: &Proposal) {
+        self.departure.get_or_init(|| proposal.record.roster_version);
         (self.open_slot, self.sent_key_version) = (Some(proposal.record.slot), Some(proposal.record.key_version));
     }
 }

@@ -43,11 +43,19 @@ impl Proposer {
         timeout: Duration,
     ) -> BoxFuture<'a, Result<Option<Entry>, Rejection>> {
         let entry = head.and_then(|head| head.entry.clone());
-        let Some(intent) = head.and_then(|head| head.get_intent()) else {
+        let Some((record, intent)) = head.and_then(|head| Some((head, head.get_intent()?))) else {
             return std::future::ready(Ok(entry)).boxed();
         };
         async move {
-            let is_committed = self.decide_outcome(intent, timeout).await?;
+            let is_committed = match self.decide_outcome(intent, timeout).await {
+                // The seal of the horizon has settled the intents of all transactions that committed before it.
+                Err(Rejection::Collected) => {
+                    let retry = &mut Retry::new(&self.environment, &self.metrics, timeout);
+                    let view = self.reader.read_quorum(record.log, Vec::new(), retry).await?;
+                    (view.get_head_slot() == record.slot).then_some(false).ok_or(Rejection::Outdated)?
+                }
+                result => result?,
+            };
             Ok(if is_committed { Some(intent.entry.clone()) } else { entry })
         }
         .boxed()

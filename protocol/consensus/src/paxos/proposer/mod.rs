@@ -27,7 +27,7 @@ use meshdrive_roster::RosterStore;
 
 pub use self::admission::AdmissionError;
 use self::admission::SaveWindow;
-pub use self::commit::Commit;
+pub use self::commit::{Commit, Departure};
 use self::fence::EpochFences;
 use self::locks::LogLocks;
 pub use self::locks::QueueWait;

@@ -16,28 +16,63 @@ use meshdrive_core::record::{Intent, LogId, SignedRecord};
 
 use super::{LogReader, QuorumView};
 use crate::paxos::client::STEP_TIMEOUT;
-use crate::paxos::messages::{ReadOutcome, ReadRecords, ReadVersions, RecordPage, Rejection, SlotRange, VersionPage};
+use crate::paxos::messages::{
+    CollectedPrefix, CollectionReport, ReadOutcome, ReadRecords, ReadVersions, RecordPage, Rejection, SlotRange,
+    VersionPage,
+};
 use crate::paxos::retry::Retry;
 use crate::paxos::{ConsensusError, MAX_VERSIONS_PER_READ};
 
 /// Added to an acceptor's round trip before the next acceptor is asked too.
 const HEDGE_MARGIN: Duration = Duration::from_millis(30);
 
+/// The result of [`LogReader::read_past_entries`].
+pub struct PastEntries {
+    /// In ascending order.
+    pub entries: Vec<Entry>,
+    /// The newest version that is collected together with all earlier ones, if a requested one is. Otherwise it is 0.
+    pub collected_version: Version,
+}
+
+/// Some of the requested entries.
+struct FetchedEntries {
+    entries: Vec<Entry>,
+    /// The first version that is neither lost nor collected. `entries` include it, unless others before it are.
+    next_version: Version,
+    is_collected: bool,
+}
+
+impl FetchedEntries {
+    fn new(entries: Vec<Entry>, next_version: Version) -> Self {
+        Self { entries, next_version, is_collected: false }
+    }
+}
+
 impl LogReader {
     /// Returns the entries of `versions`, oldest first and at most [`MAX_VERSIONS_PER_READ`]. They must all exist.
     ///
-    /// It omits those whose records a recovery or a restore from backups has lost.
+    /// It omits those whose records a recovery or a restore from backups has lost, and those that are collected.
     pub async fn read_versions(
         &self,
         file_key: FileKey,
         versions: RangeInclusive<Version>,
         timeout: Duration,
     ) -> Result<Vec<Entry>, ConsensusError> {
+        Ok(self.read_past_entries(file_key, versions, timeout).await?.entries)
+    }
+
+    /// Like [`Self::read_versions`], and tells which are collected. This peer's roster then has the horizon for that.
+    pub async fn read_past_entries(
+        &self,
+        file_key: FileKey,
+        versions: RangeInclusive<Version>,
+        timeout: Duration,
+    ) -> Result<PastEntries, ConsensusError> {
         let first_version = (*versions.start()).max(1);
         let mut versions =
             first_version..=(*versions.end()).min(first_version.saturating_add(MAX_VERSIONS_PER_READ - 1));
         let mut retry = Retry::new(&self.environment, &self.metrics, timeout);
-        let mut entries = BTreeMap::new();
+        let (mut entries, mut collected_version) = (BTreeMap::new(), 0);
         let epoch = self.get_newest_epoch(file_key);
         let has_epoch = self.history.has_epoch(file_key, epoch);
         let mut new_entries =
@@ -45,38 +80,54 @@ impl LogReader {
         loop {
             entries.extend(new_entries.into_iter().map(|entry| (entry.version, entry)));
             let mut missing = versions.clone().filter(|version| !entries.contains_key(version));
-            let Some(first_missing) = missing.next() else { return Ok(entries.into_values().collect()) };
+            let Some(first_missing) = missing.next() else {
+                let entries = entries.split_off(&(collected_version + 1)).into_values().collect();
+                return Ok(PastEntries { entries, collected_version });
+            };
             let missing = first_missing..=missing.next_back().unwrap_or(first_missing);
-            let next_version;
-            (new_entries, next_version) =
-                self.fetch_entries(ReadVersions { file_key, versions: missing, epoch }, &mut retry).await?;
-            versions = next_version..=*versions.end();
+            let fetched = self.fetch_entries(ReadVersions { file_key, versions: missing, epoch }, &mut retry).await?;
+            if fetched.is_collected {
+                collected_version = fetched.next_version - 1;
+            }
+            (new_entries, versions) = (fetched.entries, fetched.next_version..=*versions.end());
         }
     }
 
-    /// Returns some of the requested entries, and the first version that is not lost. They include that version, unless
-    /// others before it are lost.
+    /// Fetches the roster of `report`, and returns what is collected.
+    async fn accept_report(&self, report: CollectionReport) -> Result<CollectedPrefix, Rejection> {
+        let roster = self.roster.fetch_position(report.roster, report.server, STEP_TIMEOUT).boxed().await;
+        roster.map(|_| report.prefix).map_err(Rejection::from_transient)
+    }
+
+    /// Returns the entries of `page`, if it has the first of `versions` or shows that this is collected.
+    async fn open_page(&self, mut page: VersionPage, versions: &RangeInclusive<Version>) -> Option<FetchedEntries> {
+        page.entries.retain(|entry| versions.contains(&entry.version));
+        if page.entries.first().is_some_and(|entry| entry.version == *versions.start()) {
+            return Some(FetchedEntries::new(page.entries, *versions.start()));
+        }
+        let report = page.collection.filter(|report| report.prefix.first_version > *versions.start())?;
+        let next_version = self.accept_report(report).await.ok()?.first_version;
+        Some(FetchedEntries { entries: page.entries, next_version, is_collected: true })
+    }
+
     async fn fetch_entries(
         &self,
         mut request: ReadVersions,
         retry: &mut Retry<'_>,
-    ) -> Result<(Vec<Entry>, Version), Rejection> {
+    ) -> Result<FetchedEntries, Rejection> {
         let (log, first_version) = (LogId::File(request.file_key), *request.versions.start());
-        let versions = request.versions.clone();
-        let select_entries = |VersionPage { mut entries, .. }| {
-            entries.retain(|entry| versions.contains(&entry.version));
-            (entries.first()?.version == first_version).then_some(entries)
-        };
+        let versions = &request.versions.clone();
+        let select_entries = |page| self.open_page(page, versions);
         loop {
             // No acceptor can tell whether an intent at the head is a version.
             if let Some(head) = self.logs.get_head(log)
                 && let Some(intent) = head.get_intent().filter(|intent| intent.entry.version == first_version)
                 && self.read_outcome(intent, retry).await? == Some(true)
             {
-                return Ok((vec![intent.entry.clone()], first_version));
+                return Ok(FetchedEntries::new(vec![intent.entry.clone()], first_version));
             }
-            if let Some(entries) = self.ask_nearest_acceptors(log, &request, select_entries, retry).await? {
-                return Ok((entries, first_version));
+            if let Some(fetched) = self.ask_nearest_acceptors(log, &request, select_entries, retry).await? {
+                return Ok(fetched);
             }
             retry
                 .wait_after(Rejection::Unavailable(format!("no reachable acceptor has version {first_version}")))
@@ -97,13 +148,16 @@ impl LogReader {
         request: &ReadVersions,
         view: &QuorumView,
         retry: &mut Retry<'_>,
-    ) -> Result<Option<(Vec<Entry>, Version)>, Rejection> {
+    ) -> Result<Option<FetchedEntries>, Rejection> {
         let (first_version, last_version) = request.versions.clone().into_inner();
         let head_version = view.head.as_ref().map_or(0, |head| head.get_version());
         if head_version <= first_version {
             return Ok(None);
         }
         let Some(pages) = self.ask_all_acceptors(request, view, retry).await else { return Ok(None) };
+        if pages.iter().flat_map(|page| &page.collection).any(|report| report.prefix.first_version > first_version) {
+            return Ok(None);
+        }
         let remaining_versions = pages.iter().flat_map(|page| &page.entries).map(|entry| entry.version);
         let next_version = remaining_versions.fold(head_version.min(last_version.saturating_add(1)), Version::min);
         // The record that settled an intent may be lost, but the primary log still has the outcome.
@@ -114,10 +168,10 @@ impl LogReader {
         intents.dedup();
         for intent in intents {
             if self.read_outcome(intent, retry).await? == Some(true) {
-                return Ok(Some((vec![intent.entry.clone()], intent.entry.version)));
+                return Ok(Some(FetchedEntries::new(vec![intent.entry.clone()], intent.entry.version)));
             }
         }
-        Ok((next_version > first_version).then_some((Vec::new(), next_version)))
+        Ok((next_version > first_version).then(|| FetchedEntries::new(Vec::new(), next_version)))
     }
 
     /// Returns the replies of all acceptors of the log of `view`, if a record below its head that none of them has is lost.
@@ -171,7 +225,8 @@ impl LogReader {
         }
     }
 
-    /// Returns the record of `slot`, which must be below a decided slot, or `None` if it is lost.
+    /// Returns the record of `slot`, which must be below a decided slot, or `None` if it is lost. It fails with
+    /// [`Rejection::Collected`] if an acceptor has collected it.
     pub(super) async fn read_record(
         &self,
         file_key: FileKey,
@@ -182,11 +237,15 @@ impl LogReader {
         let build_request =
             || ReadRecords(vec![SlotRange { file_key, slots: slot..=slot }], self.get_newest_epoch(file_key));
         let select_record = |pages: Vec<RecordPage>| {
-            pages.into_iter().flat_map(|page| page.records).find(|record| (record.log, record.slot) == (log, slot))
+            let RecordPage { records, collection, .. } = pages.into_iter().next()?;
+            let record = records.into_iter().find(|record| (record.log, record.slot) == (log, slot));
+            let is_collected = collection.is_some_and(|report| report.prefix.first_slot > slot);
+            record.map(Ok).or(is_collected.then_some(Err(Rejection::Collected)))
         };
         loop {
-            if let Some(record) = self.ask_nearest_acceptors(log, &build_request(), select_record, retry).await? {
-                return Ok(Some(record));
+            let select_reply = |pages| std::future::ready(select_record(pages));
+            if let Some(result) = self.ask_nearest_acceptors(log, &build_request(), select_reply, retry).await? {
+                return result.map(Some);
             }
             retry.wait_after(Rejection::Unavailable(format!("no reachable acceptor has slot {slot}"))).await?;
             // The acceptors may have been replaced, which their answers reveal.
@@ -195,7 +254,7 @@ impl LogReader {
             if view.get_head_slot() > slot
                 && let Some(replies) = self.ask_all_acceptors(&build_request(), &view, retry).await
             {
-                return Ok(replies.into_iter().find_map(select_record));
+                return replies.into_iter().find_map(select_record).transpose();
             }
         }
     }
@@ -206,11 +265,11 @@ impl LogReader {
     }
 
     /// Sends hedged requests, nearest acceptor first, until `select_result` accepts a reply or all have failed.
-    async fn ask_nearest_acceptors<R: Request + Sync, T>(
+    async fn ask_nearest_acceptors<R: Request + Sync, T, F: Future<Output = Option<T>>>(
         &self,
         log: LogId,
         request: &R,
-        select_result: impl Fn(R::Reply) -> Option<T>,
+        select_result: impl Fn(R::Reply) -> F,
         retry: &Retry<'_>,
     ) -> Result<Option<T>, Rejection> {
         let mut acceptors = self.client.get_log_group(log)?.acceptors;
@@ -220,7 +279,11 @@ impl LogReader {
             let acceptor = acceptors.pop()?;
             let reply = self.environment.call(acceptor, request, retry.get_remaining_time().min(STEP_TIMEOUT));
             let hedge = self.environment.sleep(self.client.estimate_round_trip(acceptor) + HEDGE_MARGIN);
-            Some(Attempt { result: reply.map(move |reply| select_result(reply.ok()?)), hedge, hedges_on_failure: true })
+            Some(Attempt {
+                result: async move { select_result(reply.await.ok()?).await },
+                hedge,
+                hedges_on_failure: true,
+            })
         };
         Ok(run_hedged(start_attempt).await)
     }

@@ -12,6 +12,7 @@ use meshdrive_core::ids::{RequestId, Slot};
 use meshdrive_core::record::{Intent, LogId};
 use meshdrive_roster::RosterStore;
 
+pub use self::history::PastEntries;
 pub use self::view::QuorumView;
 use crate::paxos::client::AcceptorClient;
 use crate::paxos::history::History;
@@ -57,7 +58,8 @@ impl LogReader {
 
     /// Returns whether the transaction of `intent` has committed, or `None` if a slot that determines that is undecided.
     ///
-    /// It is linearizable and never aborts the transaction.
+    /// It is linearizable and never aborts the transaction. It fails if the deciding record is collected: the record after
+    /// the intent then has the outcome.
     pub async fn read_intent_outcome(
         &self,
         intent: &Intent,
@@ -91,7 +93,12 @@ impl LogReader {
             let record = if head.slot == intent.primary_slot || intent.is_committed_by(&head) {
                 Cow::Borrowed(&head.signed)
             } else {
-                let Some(record) = self.read_record(intent.primary, intent.primary_slot, retry).await? else {
+                let record = match self.read_record(intent.primary, intent.primary_slot, retry).await {
+                    // No record with a directory's entry is collected.
+                    Err(Rejection::Collected) if intent.parent.is_some() => return Ok(Ok(false)),
+                    result => result?,
+                };
+                let Some(record) = record else {
                     return Box::pin(self.recover_outcome(&intent, retry)).await.map(Ok);
                 };
                 Cow::Owned(record)

@@ -152,7 +152,7 @@ impl Recovery {
         // The history before a restore may be only in older states.
         for state in states.iter().filter(|state| acceptors.contains(&state.acceptor)) {
             let Some(state_epoch) = state.value.state_epoch else { continue };
-            let has_read = self.history.fill_gaps(shard, state.acceptor, state_epoch).await?;
+            let has_read = self.history.fill_gaps_from(shard, state.acceptor, state_epoch, is_newest(state)).await?;
             read_servers.extend(has_read.then_some(state.acceptor));
         }
         self.archive_voted_records(roster, shard, &states)?;

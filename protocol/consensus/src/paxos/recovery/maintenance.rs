@@ -70,7 +70,9 @@ impl Recovery {
                 _ if self.logs.get_head_slot(log) < slot => overdue.push((log, slot)),
                 // The head skipped the slot, so the vote may be one of the record's few copies.
                 LogId::File(file_key)
-                    if is_acceptor(&roster, shard, peer_id) && self.history.get_record(file_key, slot).is_none() => {}
+                    if is_acceptor(&roster, shard, peer_id)
+                        && self.history.get_record(file_key, slot).is_none()
+                        && slot >= self.history.get_first_slot(file_key) => {}
                 _ => state.votes.delete_vote((log, slot), &*self.environment.database),
             }
         }

@@ -2,6 +2,7 @@
 //! follows the epochs.
 
 mod catch_up;
+mod checkpoints;
 mod cutover;
 mod epoch_entry;
 mod epoch_follower;
@@ -34,6 +35,7 @@ use self::epoch_follower::EpochFollower;
 use self::epoch_planning::EpochRequests;
 pub use self::roster_finalization::ReadinessSuspension;
 pub use self::sync::MAX_CONCURRENT_COMPLETIONS;
+use crate::paxos::CollectionClock;
 use crate::paxos::acceptor::{Acceptor, is_acceptor};
 use crate::paxos::client::AcceptorClient;
 use crate::paxos::client::batcher::{RequestBatcher, create_request_batcher};
@@ -57,6 +59,8 @@ pub struct Recovery {
     history: Arc<History>,
     reader: Arc<LogReader>,
     pub(crate) acceptor: Arc<Acceptor>,
+    /// Tells which rows are old enough to be collected.
+    pub collection_clock: CollectionClock,
     proposer: Arc<Proposer>,
     metrics: Metrics,
     shard_queries: Arc<RequestBatcher<ShardQuery>>,
@@ -89,6 +93,7 @@ impl Recovery {
             learners: Default::default(),
             probes: Default::default(),
             shards_without_quorum: Mutex::default(),
+            collection_clock: CollectionClock::new(reader.clone()),
             find_downtime,
             environment,
             roster,
@@ -128,6 +133,8 @@ impl Recovery {
         self.environment.spawn(self.clone().complete_handovers());
         self.environment.spawn(self.clone().request_epochs());
         self.environment.spawn(self.clone().begin_epochs());
+        self.environment.spawn(self.clone().decide_checkpoints());
+        self.environment.spawn(self.clone().collect_records());
         // The shards that may have rows on this disk. At a start that is any shard.
         let mut stored_shards: BTreeSet<ShardId> = roster.iterate_shards().map(|(shard, _)| shard).collect();
         loop {

@@ -8,13 +8,13 @@ use super::cluster::{Cluster, TIMEOUT};
 use super::writes::{FILE, create_file_key, create_request, create_write};
 use crate::paxos::{CommitRequest, Draft};
 
-const PRIMARY: FileKey = create_file_key(2);
+pub const PRIMARY: FileKey = create_file_key(2);
 
 fn add_transaction(entry: Entry, other_part: FileKey) -> Entry {
     Entry { transaction: Some(Transaction { id: TransactionId([1; 16]), other_parts: vec![(other_part, 1)] }), ..entry }
 }
 
-fn create_primary_request(number: u128) -> CommitRequest {
+pub fn create_primary_request(number: u128) -> CommitRequest {
     CommitRequest { log: LogId::File(PRIMARY), ..create_request(number) }
 }
 

@@ -1,6 +1,7 @@
 //! Scenarios that run the protocol on a simulated network, clock and disk.
 
 mod cluster;
+mod collection;
 mod commits;
 mod cutovers;
 mod fast;

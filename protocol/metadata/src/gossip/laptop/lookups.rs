@@ -12,7 +12,7 @@ use meshdrive_consensus::heads::Voucher;
 use meshdrive_core::content::Availability;
 use meshdrive_core::disk_mutex::DiskMutex;
 use meshdrive_core::environment::MonotonicTime;
-use meshdrive_core::ids::{DirectoryId, FileKey, NameHash, PeerId, Slot};
+use meshdrive_core::ids::{DirectoryId, FileKey, NameHash, PeerId, RosterVersion, Slot};
 use meshdrive_core::liveness::Liveness;
 use meshdrive_core::record::LogId;
 use meshdrive_core::roster::LinkClass;
@@ -150,7 +150,7 @@ impl LookupClient {
                 liveness.suspicions.record_reply_time(environment.get_time() - start_time, environment.get_time());
             }
             let reply = match result {
-                Ok((reply, voucher)) if self.store_reply(server, &request, &reply, &voucher).await => Some(reply),
+                Ok(answer) if self.store_reply(server, &request, &answer).await => Some(answer.0),
                 _ => None,
             };
             pending.retain(|&other| Some(other) != connection);
@@ -168,15 +168,49 @@ impl LookupClient {
     }
 
     /// Returns whether `reply` is valid and makes every requested file current.
-    async fn store_reply(&self, server: PeerId, request: &LookUpFiles, reply: &FilesReply, voucher: &Voucher) -> bool {
-        let is_complete = reply.coverages.len() == request.known_slots.len();
-        if !is_complete || self.context.add_vouched_records(&reply.newer_heads, server, Some(voucher)).await.is_err() {
+    async fn store_reply(
+        &self,
+        server: PeerId,
+        request: &LookUpFiles,
+        answer: &(FilesReply, Voucher, RosterVersion),
+    ) -> bool {
+        let (reply, voucher, checkpoint) = answer;
+        let is_usable =
+            reply.coverages.len() == request.known_slots.len() && self.context.horizon.admit_server(*checkpoint);
+        if !is_usable || self.context.add_vouched_records(&reply.newer_heads, server, Some(voucher)).await.is_err() {
             return false;
         }
         for (&(file_key, _), &coverage) in request.known_slots.iter().zip(&reply.coverages) {
             self.marks.record_file(file_key, coverage);
         }
         reply.coverages.iter().all(|&coverage| coverage == Coverage::Current)
+    }
+
+    /// Returns whether a server that has synced after `checkpoint` has confirmed the heads of all `file_keys`.
+    pub async fn confirm_files(&self, file_keys: &[FileKey], checkpoint: RosterVersion, timeout: Duration) -> bool {
+        let Context { environment, heads, hedger, .. } = &*self.context;
+        let known_slots = file_keys.iter().map(|&file_key| (file_key, heads.get_slot(LogId::File(file_key)))).collect();
+        let (request, timing) = (
+            LookUpFiles { boot_id: environment.boot_id, known_slots },
+            HedgeTiming { service_time: timeout / 16, timeout },
+        );
+        let is_synced = |answer: &(_, _, RosterVersion)| answer.2 >= checkpoint;
+        match hedger.call_any(self.list_nearest_servers(), &request, timing, is_synced).await {
+            Some((server, answer)) if is_synced(&answer) => self.store_reply(server, &request, &answer).await,
+            _ => false,
+        }
+    }
+
+    /// Like [`Self::confirm_files`], for one page of a directory. Returns the end of the page.
+    pub async fn confirm_page(
+        &self,
+        query: HeadQuery,
+        checkpoint: RosterVersion,
+        timeout: Duration,
+    ) -> Option<Option<NameHash>> {
+        let request = QueryHeads { boot_id: self.context.environment.boot_id, query, is_latest: false };
+        let page = self.send_query(request, HedgeTiming { service_time: timeout / 16, timeout }, checkpoint).await?;
+        (page.coverage == Coverage::Current).then_some(page.end)
     }
 
     /// Returns the query for one page of `directory`, which leaves out the heads that are stored here.
@@ -199,10 +233,21 @@ impl LookupClient {
         let (servers, request) = (self.list_nearest_servers(), QueryClosures(ranges.to_vec()));
         // A summary can take long on a slow link, which the replies of further servers would fill.
         let timing = HedgeTiming { service_time: timeout / 4, timeout };
-        let is_known = |replies: &Vec<_>| replies.iter().any(|reply| !matches!(reply, ClosureReply::Unknown));
-        let Some((_, replies)) = self.context.hedger.call_any(servers, &request, timing, is_known).await else {
+        let is_known = |(replies, _): &(Vec<_>, _)| replies.iter().any(|reply| !matches!(reply, ClosureReply::Unknown));
+        let deadline = self.context.environment.get_time() + timeout;
+        let Some((server, (replies, position))) =
+            self.context.hedger.call_any(servers, &request, timing, is_known).await
+        else {
             return 0;
         };
+        if replies.iter().any(|reply| matches!(reply, ClosureReply::Summary(_))) {
+            let Context { environment, roster, .. } = &*self.context;
+            let has_roster =
+                roster.fetch_position(position, server, environment.get_remaining_time(deadline)).await.is_ok();
+            if !has_roster || !self.context.wait_for_crossing(environment.get_remaining_time(deadline)).await {
+                return 0;
+            }
+        }
         ranges.iter().zip(&replies).map(|(&range, reply)| self.context.store_closure(range, reply)).count()
     }
 
@@ -250,14 +295,27 @@ impl LookupClient {
         transfer_time: Option<Duration>,
         timeout: Duration,
     ) -> Option<CoveredPage> {
-        let Context { environment, hedger, .. } = &*self.context;
-        let servers = self.list_nearest_servers();
         let service_time = if is_latest { SYNC_SERVICE_TIME } else { QUERY_SERVICE_TIME };
         let timing =
             HedgeTiming { service_time: service_time + transfer_time.unwrap_or_default().min(timeout / 4), timeout };
-        let request = QueryHeads { boot_id: environment.boot_id, query, is_latest };
-        let is_final = |(reply, _): &(QueryReply, Voucher)| reply.coverage == Coverage::Current;
-        let (server, (reply, voucher)) = hedger.call_any(servers, &request, timing, is_final).await?;
+        self.send_query(QueryHeads { boot_id: self.context.environment.boot_id, query, is_latest }, timing, 0).await
+    }
+
+    /// Stores the reply of the nearest connected server that has synced after `min_checkpoint`.
+    async fn send_query(
+        &self,
+        request: QueryHeads,
+        timing: HedgeTiming,
+        min_checkpoint: RosterVersion,
+    ) -> Option<CoveredPage> {
+        let Context { hedger, horizon, .. } = &*self.context;
+        let is_admitted = |checkpoint| checkpoint >= min_checkpoint && horizon.admit_server(checkpoint);
+        let is_final = |(reply, _, checkpoint): &(QueryReply, Voucher, RosterVersion)| {
+            reply.coverage == Coverage::Current && is_admitted(*checkpoint)
+        };
+        let (server, (reply, voucher, checkpoint)) =
+            hedger.call_any(self.list_nearest_servers(), &request, timing, is_final).await?;
+        is_admitted(checkpoint).then_some(())?;
         self.context.add_vouched_records(&reply.heads, server, Some(&voucher)).await.ok()?;
         let page = CoveredPage { coverage: reply.coverage, end: reply.end };
         if let HeadQuery::Page { directory, after, .. } = request.query {

@@ -4,6 +4,7 @@ mod attachments;
 mod catch_up;
 mod coverage;
 mod eviction;
+mod horizon;
 mod lease_offers;
 mod lookups;
 mod polling;
@@ -18,7 +19,7 @@ use async_trait::async_trait;
 use futures::future::{Either, join_all, select};
 use meshdrive_core::content::Availability;
 use meshdrive_core::environment::MonotonicTime;
-use meshdrive_core::ids::{DirectoryId, FileKey, NameHash, ShardId};
+use meshdrive_core::ids::{DirectoryId, FileKey, NameHash, RosterVersion, ShardId};
 use meshdrive_core::interface::Consistency;
 
 use self::coverage::CoverageMarks;
@@ -264,6 +265,10 @@ impl HeadSource for LaptopSource {
         let request = self.poller.request_flush();
         let is_flushed = || self.poller.attachments.lock().delivered_sync_request >= request;
         self.context.wait_for_condition(&self.poller.session_changes, deadline, is_flushed).await
+    }
+
+    async fn sync_stored_heads(&self, checkpoint: RosterVersion) {
+        self.confirm_since(checkpoint).await;
     }
 
     fn list_unsynced_shards(&self) -> Vec<ShardId> {

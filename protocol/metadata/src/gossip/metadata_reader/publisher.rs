@@ -413,7 +413,7 @@ impl EventPublisher {
 
     /// Adds the awaited version if it has taken effect, and the versions that the heads skipped.
     ///
-    /// Returns `false` if too many were skipped, or if the acceptors, which hold them, did not answer.
+    /// Returns `false` if too many were skipped, if some are collected, or if the acceptors did not answer.
     async fn complete_backlog(&self, file_key: FileKey, backlog: &mut Backlog) -> bool {
         let read = self.begin_step();
         if backlog.awaited_version > backlog.get_last_version()
@@ -434,8 +434,13 @@ impl EventPublisher {
         let mut skipped_versions = versions.filter(|version| !backlog.entries.contains_key(version));
         let Some(first_skipped) = skipped_versions.next() else { return true };
         let skipped_range = first_skipped..=skipped_versions.next_back().unwrap_or(first_skipped);
-        let history =
-            self.metadata_reader.context.consensus.reader.read_versions(file_key, skipped_range, STEP_TIMEOUT).await;
-        history.map(|entries| backlog.entries.extend(entries.into_iter().map(|entry| (entry.version, entry)))).is_ok()
+        let reader = &self.metadata_reader.context.consensus.reader;
+        let Ok(history) = reader.read_past_entries(file_key, skipped_range, STEP_TIMEOUT).await else { return false };
+        if history.collected_version > 0 {
+            backlog.history_deadline = Some(MonotonicTime::ZERO);
+            return false;
+        }
+        backlog.entries.extend(history.entries.into_iter().map(|entry| (entry.version, entry)));
+        true
     }
 }

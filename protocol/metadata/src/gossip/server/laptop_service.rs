@@ -10,7 +10,7 @@ use meshdrive_consensus::heads::Voucher;
 use meshdrive_core::certificate::CertifiedRecord;
 use meshdrive_core::disk_mutex::DiskMutex;
 use meshdrive_core::entry::Entry;
-use meshdrive_core::ids::{BootId, DirectoryId, FileKey, NameHash, PeerId, Slot};
+use meshdrive_core::ids::{BootId, DirectoryId, FileKey, NameHash, PeerId, RosterVersion, Slot};
 use meshdrive_core::record::LogId;
 
 use super::quorum_sync::{QuorumSync, Round, SYNC_TIMEOUT};
@@ -120,8 +120,14 @@ impl LaptopService {
         })
     }
 
-    async fn look_up_files(self: Arc<Self>, laptop: PeerId, request: LookUpFiles) -> (FilesReply, Voucher) {
-        self.context.heads.vouch_for(|| self.read_files(laptop, request))
+    async fn look_up_files(
+        self: Arc<Self>,
+        laptop: PeerId,
+        request: LookUpFiles,
+    ) -> (FilesReply, Voucher, RosterVersion) {
+        let checkpoint = self.context.horizon.get_synced_checkpoint();
+        let (reply, voucher) = self.context.heads.vouch_for(|| self.read_files(laptop, request));
+        (reply, voucher, checkpoint)
     }
 
     fn read_files(&self, laptop: PeerId, request: LookUpFiles) -> FilesReply {
@@ -154,7 +160,7 @@ impl LaptopService {
         })
     }
 
-    async fn query_heads(self: Arc<Self>, laptop: PeerId, request: QueryHeads) -> (QueryReply, Voucher) {
+    async fn query_heads(self: Arc<Self>, laptop: PeerId, request: QueryHeads) -> (QueryReply, Voucher, RosterVersion) {
         let Context { heads, consensus, .. } = &*self.context;
         let required_round = self.access_session(laptop, request.boot_id, |_, round| round);
         let shards = match request.query {
@@ -168,7 +174,8 @@ impl LaptopService {
         } else {
             Coverage::Unknown
         };
-        heads.vouch_for(|| match request.query {
+        let checkpoint = self.context.horizon.get_synced_checkpoint();
+        let (reply, voucher) = heads.vouch_for(|| match request.query {
             HeadQuery::Page { .. } if !heads.is_current(shards[0]) => {
                 QueryReply { coverage: Coverage::Unknown, heads: Vec::new(), end: None }
             }
@@ -181,7 +188,8 @@ impl LaptopService {
                 let logs = heads.find_directory_logs(directory).into_iter().filter(is_current).map(LogId::File);
                 QueryReply { coverage, heads: logs.filter_map(|log| heads.get_head(log)).collect(), end: None }
             }
-        })
+        });
+        (reply, voucher, checkpoint)
     }
 
     /// Returns the heads of one page that are newer than `known_slots`, and the end of the page.

@@ -8,8 +8,8 @@ mod session;
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use meshdrive_core::environment::MonotonicTime;
-use meshdrive_core::ids::{DirectoryId, FileKey, NameHash, ShardId};
+use meshdrive_core::environment::{MonotonicTime, wait_until};
+use meshdrive_core::ids::{DirectoryId, FileKey, NameHash, RosterVersion, ShardId};
 
 pub(crate) use self::laptop_service::LaptopService;
 pub(crate) use self::quorum_sync::{FIRST_ROUND, QuorumSync};
@@ -121,6 +121,11 @@ impl HeadSource for ServerSource {
     /// Each change of a server's heads enters its feed at once.
     async fn flush_feed(&self, _: MonotonicTime) -> bool {
         true
+    }
+
+    async fn sync_stored_heads(&self, _: RosterVersion) {
+        let round = self.sync.request_round();
+        wait_until(&self.sync.progress, || self.sync.list_unsynced_shards(round).is_empty().then_some(())).await;
     }
 
     fn list_unsynced_shards(&self) -> Vec<ShardId> {

@@ -311,7 +311,8 @@ impl PublishedView {
             let (mut budget, read) = (ByteBudget::new(), view.begin_history_read());
             let replies = stream::iter(ranges).map(|range| view.describe_closure(range, read));
             let replies = replies.buffered(PASS_BATCH_LENGTH);
-            replies.take_while(|reply| std::future::ready(budget.admit_record(reply))).collect().await
+            let replies = replies.take_while(|reply| std::future::ready(budget.admit_record(reply))).collect().await;
+            (replies, view.context.roster.get_roster().get_position())
         });
     }
 

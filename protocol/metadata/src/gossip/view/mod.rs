@@ -32,7 +32,7 @@ use crate::gossip::messages::Coverage;
 use crate::gossip::source::HeadSource;
 
 /// Maps the file key of each held log to its [`LogView`].
-const HELD_LOGS: Table = Table(72);
+pub(crate) const HELD_LOGS: Table = Table(72);
 /// Bounds the work that the arrival of one head causes. A read publishes whatever is left.
 const MAX_EAGER_STEPS: usize = 1024;
 

@@ -12,7 +12,7 @@ use meshdrive_core::ids::{BootId, FileKey, Version};
 use serde::{Deserialize, Serialize};
 
 /// Maps a file key to its read watermark.
-const WATERMARKS: Table = Table(43);
+pub(crate) const WATERMARKS: Table = Table(43);
 
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct ReadWatermark {

@@ -4,6 +4,7 @@
 //! docs/design/catalog.md describes it.
 
 mod changes;
+mod collection;
 mod items;
 mod requests;
 mod search;
@@ -70,6 +71,7 @@ impl Catalog {
         }));
         catalog.serve_queries();
         environment.spawn(catalog.clone().maintain_tables());
+        environment.spawn(catalog.clone().collect_rows());
         catalog
     }
 

@@ -25,23 +25,23 @@ pub(super) const VERSIONS: Table = Table(183);
 
 /// What the next version, an expiry and a reset need to know of one version.
 #[derive(Clone, Serialize, Deserialize)]
-struct VersionRow {
-    version: Version,
+pub(super) struct VersionRow {
+    pub version: Version,
     salt: [u8; 16],
-    saved_ns: i64,
+    pub saved_ns: i64,
     modified_ns: i64,
     size: u64,
     content: Option<(TreeRoot, ContentId)>,
     /// The bytes of the previous version that this one does not keep.
-    replaced_bytes: u64,
+    pub replaced_bytes: u64,
 }
 
-fn encode_version_key(file_key: FileKey, version: Version) -> Vec<u8> {
+pub(super) fn encode_version_key(file_key: FileKey, version: Version) -> Vec<u8> {
     [&file_key.to_bytes()[..], &version.to_be_bytes()].concat()
 }
 
 impl Catalog {
-    fn read_rows(&self, file_key: FileKey, versions: RangeInclusive<Version>) -> Vec<VersionRow> {
+    pub(super) fn read_rows(&self, file_key: FileKey, versions: RangeInclusive<Version>) -> Vec<VersionRow> {
         if versions.is_empty() {
             return Vec::new();
         }
@@ -86,8 +86,9 @@ impl Catalog {
                 true => (vec![self.namespace.open_any_version(file_key, entry.clone(), "")?], known_version),
                 false => {
                     let last_version = (known_version - 1).min(next_version + MAX_VERSIONS_PER_READ - 1);
-                    let versions = self.namespace.read_past_versions(file_key, next_version..=last_version, timeout);
-                    (versions.await?, last_version)
+                    let history = self.namespace.read_history(file_key, next_version..=last_version, timeout);
+                    let (versions, collected_version) = history.await?;
+                    (versions, last_version.max(collected_version.min(known_version - 1)))
                 }
             };
             for version in versions {
@@ -105,7 +106,7 @@ impl Catalog {
         Ok((item, batch))
     }
 
-    fn delete_rows(&self, file_key: FileKey, versions: RangeInclusive<Version>, batch: &mut WriteBatch) {
+    pub(super) fn delete_rows(&self, file_key: FileKey, versions: RangeInclusive<Version>, batch: &mut WriteBatch) {
         for row in self.read_rows(file_key, versions) {
             batch.delete(VERSIONS, encode_version_key(file_key, row.version));
             batch.delete(SAVE_TIMES, encode_time_key(file_key, row.saved_ns, row.version));

@@ -1,0 +1,147 @@
+//! Tells a server which of its rows are old enough to be collected.
+//!
+//! A server stamps a row with its uptime, and then asks a quorum for the roster. So the row precedes every later roster
+//! record, whatever any clock shows. The uptime only keeps a row longer: no other server can shorten its lifetime.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use meshdrive_core::checkpoints::{HORIZON_DISTANCE, MIN_RECORD_LIFETIME};
+use meshdrive_core::disk_mutex::DiskMutex;
+use meshdrive_core::environment::{MonotonicTime, Table};
+use meshdrive_core::ids::RosterVersion;
+use meshdrive_core::record::LogId;
+use meshdrive_core::roster::RosterPosition;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use crate::paxos::LogReader;
+use crate::paxos::client::STEP_TIMEOUT;
+
+/// Its row with the empty key has the [`State`].
+const COLLECTION_CLOCK: Table = Table(150);
+/// The most uptime that a crash loses.
+const MAX_STORE_INTERVAL: Duration = Duration::from_secs(600);
+/// The pause after a failed read of the roster.
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+/// While nothing becomes due, as after the retention period was raised, the newest observation replaces its predecessor.
+const MAX_OBSERVATION_COUNT: usize = 64;
+
+/// A server's uptime, summed over all its starts.
+pub type Uptime = Duration;
+
+#[derive(Default, Serialize, Deserialize)]
+struct State {
+    uptime: Uptime,
+    /// Each has a time, and the newest roster of a quorum read that began after it. The oldest is first.
+    observations: Vec<(Uptime, RosterPosition)>,
+    /// The last checkpoint, and when this server learned of it.
+    checkpoint: (RosterVersion, Uptime),
+}
+
+/// One server's uptime, and what it knows of the roster at earlier times.
+pub struct CollectionClock {
+    reader: Arc<LogReader>,
+    /// The uptime at the monotonic time of this start.
+    start: (Uptime, MonotonicTime),
+    state: DiskMutex<State>,
+    min_lifetime: Mutex<Duration>,
+}
+
+/// The values that rise with one log, each with the time from which it has held. The oldest is first.
+#[derive(Default, PartialEq, Eq, Clone, Serialize, Deserialize)]
+pub struct Stamps(Vec<(u64, Uptime)>);
+
+impl Stamps {
+    /// Adds `value`, unless it is no higher than the last one.
+    pub fn add_value(&mut self, value: u64, time: Uptime) {
+        if self.0.last().is_none_or(|&(last_value, _)| last_value < value) {
+            self.0.truncate(MAX_OBSERVATION_COUNT);
+            self.0.push((value, time));
+        }
+    }
+
+    /// Returns the highest value from before `due_time`, or 0, and drops the lower ones.
+    pub fn take_due_value(&mut self, due_time: Uptime) -> u64 {
+        let Some(index) = self.0.iter().rposition(|&(_, time)| time < due_time) else { return 0 };
+        self.0.drain(..index);
+        self.0[0].0
+    }
+}
+
+impl CollectionClock {
+    pub(crate) fn new(reader: Arc<LogReader>) -> Self {
+        let state: State = reader.environment.database.get_value(COLLECTION_CLOCK, &[]).unwrap_or_default();
+        let start = (state.uptime, reader.environment.get_time());
+        Self { reader, start, state: DiskMutex::new(state), min_lifetime: MIN_RECORD_LIFETIME.into() }
+    }
+
+    /// Sets how long superseded records last if the retention period is shorter. The default is [`MIN_RECORD_LIFETIME`].
+    pub fn set_min_lifetime(&self, lifetime: Duration) {
+        *self.min_lifetime.lock() = lifetime;
+    }
+
+    fn get_lifetime(&self) -> Duration {
+        Duration::from_secs(self.reader.roster.get_roster().retention_seconds).max(*self.min_lifetime.lock())
+    }
+
+    pub(crate) fn get_checkpoint_interval(&self) -> Duration {
+        self.get_lifetime() / HORIZON_DISTANCE as u32
+    }
+
+    /// Returns the stamp for a row that was read before this call.
+    pub fn get_uptime(&self) -> Uptime {
+        self.start.0 + (self.reader.environment.get_time() - self.start.1)
+    }
+
+    fn update_state<T>(&self, update: impl FnOnce(&mut State) -> T) -> T {
+        let mut state = self.state.lock();
+        state.uptime = self.get_uptime();
+        let result = update(&mut state);
+        self.reader.environment.database.put_value(COLLECTION_CLOCK, [], &*state);
+        result
+    }
+
+    /// Stores the uptime, and returns how long this server has known `checkpoint` as the last one.
+    pub(crate) fn measure_checkpoint_age(&self, checkpoint: RosterVersion) -> Duration {
+        self.update_state(|state| {
+            if state.checkpoint.0 != checkpoint {
+                state.checkpoint = (checkpoint, state.uptime);
+            }
+            state.uptime - state.checkpoint.1
+        })
+    }
+
+    /// Returns the longest pause between calls of [`Self::measure_checkpoint_age`].
+    pub(crate) fn get_store_interval(&self) -> Duration {
+        self.get_checkpoint_interval().min(MAX_STORE_INTERVAL)
+    }
+
+    /// Makes the stamps from before this call due, once the horizon has passed the present roster.
+    pub async fn observe_roster(&self) {
+        let (LogReader { environment, roster, .. }, time) = (&*self.reader, self.get_uptime());
+        while self.reader.read_latest(LogId::Roster, STEP_TIMEOUT).await.is_err() {
+            environment.sleep(RETRY_DELAY).await;
+        }
+        self.update_state(|state| {
+            state.observations.truncate(MAX_OBSERVATION_COUNT);
+            state.observations.push((time, roster.get_roster().get_position()));
+        });
+    }
+
+    /// Returns the time before which all stamps are older than the lifetime, and than the roster record `horizon`.
+    pub fn find_due_time(&self, horizon: RosterVersion) -> Uptime {
+        let (roster, lifetime) = (self.reader.roster.get_roster(), self.get_lifetime());
+        self.update_state(|State { uptime, observations, .. }| {
+            observations.retain(|&(_, position)| roster.get_record_id(position.version) == Some(position.record_id));
+            let is_due = |&(time, position): &(Uptime, RosterPosition)| {
+                position.version < horizon && time.saturating_add(lifetime) <= *uptime
+            };
+            let Some(index) = observations.iter().rposition(is_due) else { return Uptime::ZERO };
+            let due_time = observations[index].0;
+            // Another caller may have an earlier horizon.
+            observations.drain(..index.saturating_sub(HORIZON_DISTANCE));
+            due_time
+        })
+    }
+}
