@@ -54,7 +54,21 @@ Each write and lease call takes one less than before, and a directory's rename a
 **Cost.** Grants share a log with the directory's move. While two peers create subdirectories without a pause, renaming their parent and creating it again takes 10.1 round trips, instead of 5 without
 those writers. The first guess was under 10. A grant between the mover's read and its intent does not abort the move, which compares versions there.
 
+## Times
+
+[Performance](../docs/performance.md#this-release) has the first alternating runs, of a74e37e. The median of new files fell from 140 to 79 ms, and their p99 from 147 to 86, against a goal of 80.
+The office load's p99 is 153 to 211 ms, against 120. Its slowest 1% over 3 runs were 18 overwrites, 16 appends, 6 saves into a new directory, 3 creations and 1 deletion.
+Saves of up to 64 KiB alone have a p99 of 145 to 152, so size is not the main cause. Saves that overlap an earlier one of their file are the next suspect; no remedy has been tried.
+
 ## Mutations
 
 Ten patches in `testing/sim/mutations.toml` remove the grant check, each closing and fence, each confirmation and the rule for joined directories. Each makes its scenario in
 `scenarios/fences/stale_claims.rs` violate `PathsAreCurrent`. They were run from one build in which a variable selected an equivalent change, not by `mutate`.
+
+## Open: grants delay a move
+
+Model-run independent testing had 8 peers save into new subdirectories of a directory. Its move lasted for a median of 91 saves, or 3 to 12 s on a busy machine, against 15 saves before
+claims and 18 with fixed subdirectories. Each such move succeeded. The cause is not confirmed: probably the grants take the slots of the directory's log from the move's read and intent, until there are 64.
+Not tried: granting all shards as soon as two grants collide, or closing the link before the move reads it. No test in the repository shows this yet.
+
+Once, at a load average of 230, the second move of a swap failed with "concurrent writes to the same paths aborted each attempt" although no client wrote there. It was not reproduced.
