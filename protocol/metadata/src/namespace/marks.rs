@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use meshdrive_consensus::paxos::Draft;
+use meshdrive_consensus::paxos::{CommitRequest, Draft, LeaseClaim};
 use meshdrive_core::interface::{DriveError, DriveResult, TreeMark, WriteOptions};
 use meshdrive_core::link::LinkChange;
 use meshdrive_core::path::DrivePath;
@@ -19,12 +19,19 @@ impl Namespace {
         let options = WriteOptions { timeout, ..WriteOptions::default() };
         let result = self.run_write(path, BaseRule::OptionalButExists, options, |write| async move {
             write.look_up_head().await;
-            let request = self.build_link_request(write.get_file_key(), timeout);
-            let commit = write.commit_draft(request, |state| match write.check_existing_base(&state)?.is_file() {
+            let build_request = || self.build_link_request(write.get_file_key(), timeout);
+            let build_draft = |state| match write.check_existing_base(&state)?.is_file() {
                 true => Err(build_conflict(path, "is a file, not a directory")),
                 false => Ok(Draft::Link(LinkChange::Mark)),
-            });
-            let committed = commit.await?;
+            };
+            let committed = match write.commit_draft(build_request(), build_draft).await {
+                // No lease refuses a mark, but this peer's head did not have that lease yet.
+                Err(DriveError::LeaseHeld(_)) => {
+                    let request = CommitRequest { claim: LeaseClaim::Ignored, ..build_request() };
+                    write.commit_draft(request, build_draft).await?
+                }
+                result => result?,
+            };
             self.fence_links(&[&committed], timeout).await?;
             Ok(TreeMark { file_key: write.get_file_key(), slot: committed.record.slot })
         });
