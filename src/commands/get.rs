@@ -94,7 +94,15 @@ async fn download_path(session: &Session, arguments: GetArguments) -> Result<()>
     let root = read_at_least(min_version, options, get_info, |info| info.version).await;
     let root = root.context(path.clone())?;
     let records = session.open_copy_records().await?;
-    let downloader = Downloader { session, bases, records, options, discard_edits: force, progress };
+    let downloader = Downloader {
+        session,
+        bases,
+        records,
+        options,
+        discard_edits: force,
+        progress,
+        restart_wait: Default::default(),
+    };
     let name = &path.iterate_names().next_back().map_or(".".to_owned(), escape_name);
     if root.kind == FileKind::Directory {
         let local_root = match local {

@@ -5,6 +5,7 @@ pub mod units;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 use std::{fs, io};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -19,6 +20,8 @@ use meshdrive_platform::{
     FileStatus, get_mode, get_path_status, remove_file, rename_file, rename_no_replace, replace_file, sync_directory,
 };
 use serde_json::json;
+use tokio::sync::OnceCell;
+use tokio::time::timeout;
 
 use self::local_changes::LocalChange;
 use super::batch::{Outcome, acquire_transfer_slot};
@@ -36,6 +39,9 @@ use crate::tree::TreeEntry;
 /// The longest chain of symbolic links, and the longest name, as on Linux.
 const MAX_LINK_COUNT: usize = 40;
 const MAX_NAME_BYTES: usize = 255;
+/// A peer that has just restarted reaches no server either, and gets this long to become ready.
+const RESTART_TIMEOUT: Duration = Duration::from_secs(8);
+const STATUS_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// Why a displaced copy is kept.
 const EDITED_REASON: &str = "had unsaved changes, which are kept";
 const UNCONFIRMED_REASON: &str = "had a version that the drive may lack, which is kept";
@@ -48,6 +54,8 @@ pub struct Downloader<'a> {
     /// Whether to overwrite a local copy with unsaved edits, instead of renaming it.
     pub discard_edits: bool,
     pub progress: ProgressBar,
+    /// Ends when the peer is ready, or counts as cut off. All files share that one wait.
+    pub restart_wait: OnceCell<()>,
 }
 
 impl Downloader<'_> {
@@ -188,7 +196,16 @@ impl Downloader<'_> {
         // Such a download fails or is repeated in an outage anyway.
         let needs_quorum = self.options.consistency == Consistency::Latest;
         let drive = &self.session.drive;
-        let is_cut_off = async || drive.get_status().await.is_ok_and(|status| !is_ready_except_for_space(&status));
+        let is_unready = async || drive.get_status().await.is_ok_and(|status| !is_ready_except_for_space(&status));
+        let wait_for_readiness = async || {
+            while is_unready().await {
+                tokio::time::sleep(STATUS_POLL_INTERVAL).await;
+            }
+        };
+        let is_cut_off = async || {
+            self.restart_wait.get_or_init(async || _ = timeout(RESTART_TIMEOUT, wait_for_readiness()).await).await;
+            is_unready().await
+        };
         match compare_versions(drive, VersionRef { file_id, etag }, Some(info.into()), self.options.timeout).await {
             // The peer is restarting or its link is congested, so a retry can still avoid a needless copy.
             Err(error) if is_outage(&error) && (needs_quorum || !is_cut_off().await) => Err(error.into()),

@@ -35,6 +35,9 @@ const MAX_KEEPER_COUNT: usize = 256;
 /// The pause after a sweep for released shares is this many times its duration.
 const SWEEP_PAUSE_FACTOR: u32 = 50;
 
+/// A writer trusts a receipt for 2 s without asking again, and the keepers may include that writer.
+const MIN_RELEASE_DELAY: Duration = Duration::from_secs(3);
+
 /// Why a file is checked for surplus copies.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Reason {
@@ -197,8 +200,10 @@ impl Repair {
 
     /// Processes the files that are due. It runs between passes, which write the same retention states.
     pub(crate) async fn release_due_surplus(&self) {
-        let surplus_files =
-            self.surplus_queue.lock().take_due_files(self.environment.get_time(), self.get_repair_delay());
+        let surplus_files = self
+            .surplus_queue
+            .lock()
+            .take_due_files(self.environment.get_time(), self.get_repair_delay().max(MIN_RELEASE_DELAY));
         if !surplus_files.is_empty() {
             self.process_files(surplus_files.keys().copied().collect(), &Pass { surplus_files, ..Pass::default() })
                 .await;

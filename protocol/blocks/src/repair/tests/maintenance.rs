@@ -8,6 +8,7 @@ use std::time::Duration;
 use meshdrive_consensus::membership::ReplicaReporter;
 use meshdrive_core::content::{REPLICA_COUNT, StripeSet};
 use meshdrive_core::content_tree::list_children;
+use meshdrive_core::environment::Method;
 use meshdrive_core::environment::Priority;
 use meshdrive_core::ids::PeerId;
 use meshdrive_core::interface::WriteOptions;
@@ -146,7 +147,13 @@ fn failed_copy_does_not_restart_the_retention_period() {
     let idle_duration = Some(sender.get_retention() - Duration::from_secs(30));
     let request =
         CopyRequest { file_key, root, stripes: StripeSet::ALL, version: 1, holders: Vec::new(), idle_duration };
+    // The released objects are still cache entries.
+    cluster.simulation.set_message_filter(|message| match message.method == Method::FETCH_OBJECTS {
+        true => Verdict::Drop,
+        false => Verdict::Deliver,
+    });
     let reply = cluster.simulation.block_on(sender.environment.call(target, &request, 6 * STEP_TIMEOUT));
+    cluster.simulation.clear_message_filter();
     assert!(
         reply.unwrap().is_err() && cluster.get_repair(target).block_service.get_reference(file_key, root).is_some()
     );
