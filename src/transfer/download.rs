@@ -198,7 +198,7 @@ impl Downloader<'_> {
         let drive = &self.session.drive;
         let is_unready = async || drive.get_status().await.is_ok_and(|status| !is_ready_except_for_space(&status));
         let wait_for_readiness = async || {
-            while is_unready().await {
+            while !drive.get_status().await.is_ok_and(|status| is_ready_except_for_space(&status)) {
                 tokio::time::sleep(STATUS_POLL_INTERVAL).await;
             }
         };
