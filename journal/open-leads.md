@@ -90,3 +90,15 @@ Model-run independent testers noted these at the named builds. Later commits may
 - A stale upload on the web page creates a file again that a colleague has deleted. It replaces nothing.
 - The diff library's replacement changed 47 of 3,000 random verdicts, in both directions, and missed 12 more stale edits. No real save showed that.
 - With 110 concurrent saves on a slow uplink, 60, 0, 0 and 0 failed at 408cfc8, and 1 and 0 at 9eac810, on a loaded machine. Earlier runs of 9eac810 had 48, 0 and 0 of 100.
+
+## From the checks of path claims and placement
+
+| Lead | State |
+| --- | --- |
+| Two of the simulator's 20,000 seeds never ended. An upload whose remote holders were all down replaced them by each other without a pause. | It now pauses once it has made an attempt for each server. |
+| Seed 16477: a holder released its surplus 1 s after a receipt that its writer still trusted, and the writer was one of the 3 keepers. | A release now waits for at least 3 s. That rests on a timer; a keeper should not count if it wrote the version. |
+| `get` kept needless copies while its peer restarted, because the status of a version now needs live holders. | It waits up to 8 s for the peer, once. |
+| `failed_copy_does_not_restart_the_retention_period` failed at its setup. The copy probably found the released objects in a cache. | The test drops fetches during that request. |
+| The fault test of `sync` under Wine once left 3 `.meshdrive-partial-` files, at a load average of 200. | Not explained. A directory is cleaned once for each scan, also if a file is still locked. |
+| An uncontended directory move once got "concurrent writes aborted each attempt", at a load average of 230. | Not reproduced. |
+| A save by rename on the mount leaves a needless copy of `f.new` in the second user's first turn. | Open; 86c0151 does not. |

@@ -210,8 +210,9 @@ impl UploadStream {
     /// Sends an object along its chain. A replacement holder fetches it from the others before it gives its receipt.
     async fn replicate_object(&self, id: ObjectId, bytes: Bytes) -> Result<(), ContentError> {
         let environment = &self.block_service.environment;
-        let mut first_failure_time = None;
+        let (mut first_failure_time, mut attempt_count) = (None, 0);
         loop {
+            attempt_count += 1;
             let mut chain: Vec<_> =
                 self.state.lock().placement.iterate_stripe_holders(StripeSet::get_stripe(id)).collect();
             // The object leaves this site once, and passes through no other slow site's uplink.
@@ -231,7 +232,12 @@ impl UploadStream {
             let deadline = failure_time.max(self.state.lock().last_success_time) + timeout;
             match self.replace_servers(&failures) {
                 Ok(()) if is_stored => return Ok(()),
-                Ok(()) if environment.get_time() < deadline => {}
+                Ok(()) if environment.get_time() < deadline => {
+                    // The replacements may be servers that have failed before, and fail again without a message.
+                    if attempt_count > topology.roster.iterate_servers().count() {
+                        environment.sleep(RETRY_INTERVAL).await;
+                    }
+                }
                 Ok(()) => return Err(build_unreachable_error()),
                 Err(shortage) => {
                     if let Some(error) = failures.into_iter().find_map(|failure| failure.error) {
