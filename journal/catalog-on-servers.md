@@ -51,3 +51,8 @@ The times fell as the servers' work after their start ended. The injected files 
 - Queries with `at` still walk.
 - A floor stays until its file or directory is read.
 - With homes, a query must sync by scope and name the omitted ones. With access lists, the scan must skip closed volumes.
+
+## Release build
+
+One run of `scale queries` on f5c89c7, with 1 million injected files and 5 queries of each kind: `du` took 195 to 280 ms, `find` 559 to 856, and 1,000 changes 500 to 725.
+The first query built the catalog, in 32 s.

@@ -109,3 +109,17 @@ A history took two parts of a transaction for a move if their sizes and times we
 
 `git clone` misses its goal of 22 s by its local work: 370 round trips are 22.2 s. Before these changes it made 176 lease calls, 157 saves and deletions, 18 moves, 18 `mkdir`s, 2 changes of attributes and 19 quorum reads, in sequence except for some renewals. The reads have gone, and 13 leases of hooks overlap. 200 of them are the checkout,
 where each `open` has `O_EXCL` and each `close` is a save. Only a delegation or write-back would remove them. Clone locally into a synchronized directory.
+
+## With path claims
+
+One run of `benchmarks/round-trips.sh` on f5c89c7, release build, at 60 ms. The figures are elapsed times divided by that round trip, so they include local work.
+
+| Task | Round trips | Goal |
+| --- | --- | --- |
+| Overwrite a small file | 2.4 | 2 |
+| `cp -r`, each file | 1.3 | 1.2 |
+| `sed -i` | 4.8 | 4 |
+| `rsync -a`, each file | 4.9 | 4 |
+| `rm -r`, each file | 1.3 | 1 |
+| A commit of an open SQLite connection | 1.4 | 1.5 |
+| `git clone` of 100 files | 435 (26 s) | 22 s |

@@ -148,3 +148,6 @@ A laptop at 50 MB/s needs 61 ms for 4 direct copies of 760 KB, and remote relays
 
 On virtual time, 800 KB take one round trip instead of 1.5. With debug builds on an overloaded machine, the median save-to-read of 700 KB was 279 and 252 ms, against 415 and 473 in alternating runs, all with a round trip for the path.
 That shows only the direction. The writer knows that it is slower than its site only from its `upload_limit`, so a laptop on slow Wi-Fi gains nothing yet.
+
+**It gave no measurable gain for the office load.** In 3 alternating runs its p99 was 154, 154 and 187 ms, against 153, 157 and 159 for its parent 8f9e85a. Small saves set that tail, so the commit f5c89c7 needs a
+timing of medium saves alone, or a revert.
