@@ -24,8 +24,7 @@ pub struct Ancestry(Vec<Ancestor>);
 impl Ancestry {
     /// Encodes `logs`, which lead to `directory`. The result is empty unless they begin in the root directory.
     pub fn new(logs: &[(FileKey, Version)], directory: DirectoryId) -> Self {
-        if directory == DirectoryId::INTERNAL || logs.first().is_none_or(|(log, _)| log.directory != DirectoryId::ROOT)
-        {
+        if directory.is_internal() || logs.first().is_none_or(|(log, _)| log.directory != DirectoryId::ROOT) {
             return Self::default();
         }
         let children = logs.iter().skip(1).map(|(log, _)| log.directory).chain([directory]);

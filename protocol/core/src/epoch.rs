@@ -10,6 +10,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::ids::{BootId, Generation, PeerId, RosterVersion, ShardId};
+use crate::volumes::Scope;
 
 /// Identifies an epoch. It is a hash of the record that begins the epoch, since a restore would repeat a counter.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -33,20 +34,6 @@ impl std::str::FromStr for EpochId {
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
         u64::from_str_radix(text, 16).map(Self)
-    }
-}
-
-/// A set of shards whose epochs are decided by the same log. No transaction crosses scopes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub enum Scope {
-    /// All shards that directory IDs select by their hash. The roster log decides their epochs.
-    HashShards,
-}
-
-impl Scope {
-    /// Returns the scope of the file shard `shard`.
-    pub fn from_shard(_shard: ShardId) -> Self {
-        Self::HashShards
     }
 }
 

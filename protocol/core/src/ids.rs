@@ -70,6 +70,8 @@ define_integer_ids! {
     SiteId(u16);
     /// Index of a shard in the roster, or [`ShardId::ROSTER`].
     ShardId(u16);
+    /// Index of a volume in the roster. It is never reused.
+    VolumeId(u16);
     /// Random number that a peer draws at each start.
     BootId(u64);
 }
@@ -133,12 +135,61 @@ define_byte_ids! {
 impl DirectoryId {
     /// The drive's root directory.
     pub const ROOT: Self = Self([0; 16]);
-    /// A directory that no path reaches. It holds the logs of [`FileKey::for_directory_moves`].
+    /// A directory that no path reaches. It holds the logs of [`FileKey::for_directory_moves`] outside volumes.
     pub const INTERNAL: Self = Self([0xff; 16]);
+    /// The first bytes of each ID in a volume. The [`VolumeId`] and 8 hash bytes follow.
+    const VOLUME_TAG: [u8; 6] = *b"\xa7vol\x00\x01";
 
-    /// Returns the ID of a new directory that is created as `version` of `file_key`.
+    /// Returns the ID of a new directory that is created as `version` of `file_key`. It is in its parent's volume.
     pub fn derive(file_key: FileKey, version: Version) -> Self {
-        Self(truncate_hash(hash_value("directory id", &(file_key, version))))
+        let hash = Self(truncate_hash(hash_value("directory id", &(file_key, version))));
+        hash.add_volume_id(file_key.directory.get_volume_id())
+    }
+
+    /// Returns the ID of the root directory of `volume`.
+    pub fn for_volume_root(volume: VolumeId) -> Self {
+        Self::ROOT.add_volume_id(Some(volume))
+    }
+
+    fn add_volume_id(mut self, volume: Option<VolumeId>) -> Self {
+        if let Some(VolumeId(number)) = volume {
+            self.0[..6].copy_from_slice(&Self::VOLUME_TAG);
+            self.0[6..8].copy_from_slice(&number.to_le_bytes());
+        }
+        self
+    }
+
+    /// Returns the volume that contains this directory, or whose root directory it is.
+    pub fn get_volume_id(self) -> Option<VolumeId> {
+        self.0.starts_with(&Self::VOLUME_TAG).then(|| VolumeId(u16::from_le_bytes([self.0[6], self.0[7]])))
+    }
+
+    /// Returns the root directory of this directory's volume, or else that of the drive.
+    pub fn get_volume_root(self) -> Self {
+        Self::ROOT.add_volume_id(self.get_volume_id())
+    }
+
+    /// Returns whether this is the root directory of a volume.
+    pub fn is_volume_root(self) -> bool {
+        self != Self::ROOT && self == self.get_volume_root()
+    }
+
+    /// Returns the directory of the internal logs that concern this one: its volume's, or else [`Self::INTERNAL`].
+    pub fn get_internal_directory(self) -> Self {
+        Self::INTERNAL.add_volume_id(self.get_volume_id())
+    }
+
+    /// Returns whether no path leads to this directory, because it holds internal logs.
+    pub fn is_internal(self) -> bool {
+        self == self.get_internal_directory()
+    }
+
+    /// Returns the number that selects a hash shard. The volume's number spreads the root and internal directories.
+    pub(crate) fn get_shard_hash(self) -> u16 {
+        match self.get_volume_id() {
+            Some(volume) => u16::from_le_bytes([self.0[8], self.0[9]]).wrapping_add(volume.0),
+            None => u16::from_le_bytes([self.0[0], self.0[1]]),
+        }
     }
 }
 
@@ -166,12 +217,12 @@ pub struct FileKey {
 impl FileKey {
     /// Returns the log that gets a version with each move of `directory`.
     pub fn for_directory_moves(directory: DirectoryId) -> Self {
-        Self { directory: DirectoryId::INTERNAL, name_hash: NameHash(directory.0) }
+        Self { directory: directory.get_internal_directory(), name_hash: NameHash(directory.0) }
     }
 
     /// Returns whether no path leads to this log.
     pub fn is_internal(self) -> bool {
-        self.directory == DirectoryId::INTERNAL
+        self.directory.is_internal()
     }
 
     /// Returns a database key with the same sort order as `self`.

@@ -34,3 +34,4 @@ pub mod signing;
 pub mod token_bucket;
 pub mod topology;
 pub mod unicode;
+pub mod volumes;

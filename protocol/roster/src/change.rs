@@ -8,10 +8,11 @@ use bytes::Bytes;
 use meshdrive_core::capacities::Capacities;
 use meshdrive_core::codec::{decode, encode};
 use meshdrive_core::content::TreeRoot;
-use meshdrive_core::epoch::{EpochPlan, Scope};
+use meshdrive_core::epoch::EpochPlan;
 use meshdrive_core::ids::{FileKey, Generation, MemberId, PeerId, PublicKey, ShardId, SiteId, Version};
 use meshdrive_core::record::{Record, RecordKind};
 use meshdrive_core::roster::{AcceptorSet, LinkClass, PeerKind, Role, Roster, Shard};
+use meshdrive_core::volumes::Scope;
 use serde::{Deserialize, Serialize};
 
 use self::abridgement::decode_abridged_change;

@@ -176,6 +176,7 @@ fn build_first_roster(spec: &DriveSpec, drive_id: DriveId) -> Result<Roster, Ros
         merge_generations: BTreeSet::new(),
         epochs: Default::default(),
         checkpoints: Default::default(),
+        volumes: Default::default(),
         record_ids: Vec::new(),
     };
     for (index, peer) in spec.peers.iter().enumerate() {

@@ -13,10 +13,10 @@ use meshdrive_core::checkpoints::Checkpoints;
 use meshdrive_core::disk_mutex::DiskMutex;
 use meshdrive_core::entry::Entry;
 use meshdrive_core::environment::{Environment, Table, WriteBatch, wait_until};
-use meshdrive_core::epoch::Scope;
 use meshdrive_core::ids::{FileKey, RosterVersion, Version};
 use meshdrive_core::interface::Consistency;
 use meshdrive_core::record::LogId;
+use meshdrive_core::volumes::Scope;
 use meshdrive_roster::RosterStore;
 use serde::{Deserialize, Serialize};
 

@@ -3,7 +3,7 @@
 //! Each shard gets a generation with the same acceptors, which stops the earlier ones. Its acceptors merge the states of
 //! all participants, instead of those of a quorum.
 
-use meshdrive_core::epoch::{Epoch, EpochId, EpochPlan, Scope};
+use meshdrive_core::epoch::{Epoch, EpochId, EpochPlan};
 use meshdrive_core::ids::{PeerId, ShardId};
 use meshdrive_core::roster::{AcceptorSet, Roster, Shard};
 
@@ -18,7 +18,8 @@ pub(crate) fn check_epoch_plan(roster: &Roster, plan: &EpochPlan) -> Result<(), 
     let are_servers = are_distinct(&servers) && servers.iter().all(|&server| is_server(roster, server));
     require!(are_servers, Invalid, "the participants of an epoch must be distinct servers");
     plan.shards.iter().try_for_each(|(id, participants)| {
-        let shard = roster.get_shard(*id).filter(|_| *id != ShardId::ROSTER && Scope::from_shard(*id) == plan.scope);
+        let shard =
+            roster.get_shard(*id).filter(|_| *id != ShardId::ROSTER && roster.get_shard_scope(*id) == plan.scope);
         let shard =
             shard.ok_or_else(|| RosterError::Invalid(format!("shard {id} is not in scope {:?}", plan.scope)))?;
         let are_named = are_distinct(participants) && participants.iter().all(|server| servers.contains(server));

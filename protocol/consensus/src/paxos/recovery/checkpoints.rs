@@ -4,9 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use meshdrive_core::checkpoints::HORIZON_DISTANCE;
-use meshdrive_core::epoch::Scope;
 use meshdrive_core::ids::{RosterVersion, ShardId};
 use meshdrive_core::record::LogId;
+use meshdrive_core::volumes::Scope;
 use meshdrive_roster::RosterChange;
 
 use super::Recovery;

@@ -16,10 +16,11 @@ use futures::StreamExt;
 use futures::future::{Either, join_all, select};
 use futures::stream::FuturesUnordered;
 use meshdrive_core::environment::wait_until;
-use meshdrive_core::epoch::{EpochPlan, Scope};
+use meshdrive_core::epoch::EpochPlan;
 use meshdrive_core::ids::{PeerId, ShardId, Slot};
 use meshdrive_core::record::LogId;
 use meshdrive_core::roster::Roster;
+use meshdrive_core::volumes::Scope;
 use meshdrive_roster::RosterChange;
 use parking_lot::Mutex;
 
@@ -246,7 +247,7 @@ impl Recovery {
     async fn decide_epoch(&self, scope: Scope, surveys: &[Survey<'_>]) {
         let (_suspension, mut proposed_slot) = (self.suspend_readiness(), 0);
         let log = match scope {
-            Scope::HashShards => LogId::Roster,
+            Scope::HashShards | Scope::Home(_) => LogId::Roster,
         };
         match self.commit_plan(log, scope, surveys, &mut proposed_slot).await {
             Ok(()) => tracing::info!("shards without a ready quorum continue in a new epoch"),

@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use meshdrive_core::checkpoints::{HORIZON_DISTANCE, MIN_RECORD_LIFETIME};
 use meshdrive_core::entry::{Entry, EntryKind};
-use meshdrive_core::epoch::Scope;
 use meshdrive_core::ids::{DirectoryId, PeerId};
 use meshdrive_core::record::LogId;
+use meshdrive_core::volumes::Scope;
 use meshdrive_roster::RosterChange;
 use meshdrive_simenv::Verdict;
 

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use meshdrive_core::environment::WriteBatch;
-use meshdrive_core::epoch::Scope;
 use meshdrive_core::ids::{FileKey, Version};
 use meshdrive_core::interface::{DEFAULT_TIMEOUT, DriveResult};
+use meshdrive_core::volumes::Scope;
 
 use super::versions::{VERSIONS, VersionRow, encode_version_key};
 use super::{Catalog, ROWS_PER_YIELD};
