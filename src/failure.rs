@@ -129,7 +129,7 @@ fn describe_error(error: &anyhow::Error) -> String {
 fn select_exit_code(error: &DriveError) -> u8 {
     use DriveError::*;
     match error {
-        InvalidRequest(_) | IdempotencyKeyReused(_) | TooLarge(_) => EXIT_INVALID,
+        InvalidRequest(_) | IdempotencyKeyReused(_) | CrossesVolumes(_) | TooLarge(_) => EXIT_INVALID,
         StaleVersion(_) | PreconditionRequired(_) | StaleLease(_) | LeaseHeld(_) | PathConflict(_) => EXIT_REFUSED,
         NotFound { .. } => EXIT_NOT_FOUND,
         Overloaded(_) | Unavailable(_) | CatchingUp(_) | NoSpace(_) => EXIT_UNAVAILABLE,

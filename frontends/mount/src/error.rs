@@ -61,6 +61,7 @@ fn select_errno(error: &DriveError) -> Errno {
         LeaseHeld(_) => Errno::EBUSY,
         NotFound { .. } => Errno::ENOENT,
         InvalidRequest(_) | IdempotencyKeyReused(_) => Errno::EINVAL,
+        CrossesVolumes(_) => Errno::EXDEV,
         Unauthorized(_) | Forbidden(_) => Errno::EACCES,
         TooLarge(_) => Errno::EFBIG,
         NoSpace(_) => Errno::ENOSPC,

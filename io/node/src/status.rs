@@ -117,6 +117,7 @@ impl Node {
             roster_version: roster.version,
             stored_bytes: usage.retained_bytes + usage.cached_bytes,
             sites: self.describe_sites(&roster, totals.flatten().as_ref()),
+            volumes: Vec::new(),
             problems,
         }
     }

@@ -40,6 +40,9 @@ pub struct ProblemDetails {
     /// With `invalid_request`: true if a write with another method or body was applied with the `Idempotency-Key`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub key_reused: Option<bool>,
+    /// With `invalid_request`: true if a move or file set crosses the boundary of a volume.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub crosses_volumes: Option<bool>,
 }
 
 impl ProblemDetails {
@@ -62,7 +65,7 @@ fn classify_error(error: &DriveError) -> (StatusCode, &'static str) {
         DriveError::LeaseHeld(_) => (StatusCode::LOCKED, "lease_held"),
         DriveError::PathConflict(_) => (StatusCode::CONFLICT, "path_conflict"),
         DriveError::NotFound { .. } => (StatusCode::NOT_FOUND, "not_found"),
-        DriveError::InvalidRequest(_) | DriveError::IdempotencyKeyReused(_) => {
+        DriveError::InvalidRequest(_) | DriveError::IdempotencyKeyReused(_) | DriveError::CrossesVolumes(_) => {
             (StatusCode::BAD_REQUEST, "invalid_request")
         }
         DriveError::Unauthorized(_) => (StatusCode::UNAUTHORIZED, "unauthorized"),
@@ -89,6 +92,7 @@ impl From<DriveError> for ProblemDetails {
                 Self { member: Some(member), peer: Some(peer), remaining_ms: Some(remaining_ms), ..problem }
             }
             DriveError::IdempotencyKeyReused(_) => Self { key_reused: Some(true), ..problem },
+            DriveError::CrossesVolumes(_) => Self { crosses_volumes: Some(true), ..problem },
             _ => problem,
         }
     }
@@ -116,6 +120,7 @@ impl ProblemDetails {
             )),
             "not_found" => DriveError::NotFound { detail: self.detail, version: self.version },
             "invalid_request" if self.key_reused == Some(true) => DriveError::IdempotencyKeyReused(self.detail),
+            "invalid_request" if self.crosses_volumes == Some(true) => DriveError::CrossesVolumes(self.detail),
             "invalid_request" => DriveError::InvalidRequest(self.detail),
             "unauthorized" => DriveError::Unauthorized(self.detail),
             "forbidden" => DriveError::Forbidden(self.detail),
@@ -152,6 +157,7 @@ mod tests {
             PathConflict,
             InvalidRequest,
             IdempotencyKeyReused,
+            CrossesVolumes,
             Unauthorized,
             Forbidden,
             TooLarge,

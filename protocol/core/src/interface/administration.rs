@@ -9,7 +9,7 @@ use utoipa::ToSchema;
 use crate::interface::{
     AuditPage, DirectoryPage, DriveError, DriveResult, DriveSettings, PageRequest, PinAction, PurgeReport,
     RelayAddress, RelayReport, ServerPins, SettingsChange, SiteConnectivity, SyncStatus, TicketInfo, UndoneList,
-    WriteOptions,
+    VolumeStatus, WriteOptions,
 };
 use crate::path::DrivePath;
 pub use crate::roster::{LinkClass, PeerKind, Role};
@@ -135,7 +135,7 @@ pub struct Status {
     pub site: String,
     /// Server or laptop.
     pub kind: PeerKind,
-    /// Whether this peer has caught up and can read and save.
+    /// Whether this peer has caught up, and can read and save outside the volumes with a home.
     pub ready: bool,
     /// The newest version of the drive key.
     pub key_version: u32,
@@ -145,6 +145,9 @@ pub struct Status {
     pub stored_bytes: u64,
     /// Every site.
     pub sites: Vec<SiteStatus>,
+    /// Every volume.
+    #[serde(default)]
+    pub volumes: Vec<VolumeStatus>,
     /// Everything that needs attention.
     pub problems: Vec<Problem>,
 }

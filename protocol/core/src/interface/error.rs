@@ -68,6 +68,9 @@ pub enum DriveError {
     /// A write with another method or body has been applied with this idempotency key.
     #[error("{0}")]
     IdempotencyKeyReused(String),
+    /// The paths of a move or file set are not all in the same volume, or all outside the volumes.
+    #[error("{0}")]
+    CrossesVolumes(String),
 }
 
 fn describe_version(version: Option<&VersionInfo>) -> String {

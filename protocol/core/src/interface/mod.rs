@@ -13,6 +13,7 @@ mod syncs;
 mod trees;
 mod undone;
 mod version_ids;
+mod volumes;
 
 pub use self::administration::*;
 pub use self::connectivity::*;
@@ -25,3 +26,4 @@ pub use self::syncs::*;
 pub use self::trees::*;
 pub use self::undone::*;
 pub use self::version_ids::*;
+pub use self::volumes::*;
