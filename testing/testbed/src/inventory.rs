@@ -15,7 +15,8 @@ use crate::fleet::{FIRST_PORT, FleetSpec};
 /// The arguments of `provision`.
 #[derive(Clone, Debug, clap::Args)]
 pub struct ProvisionOptions {
-    /// Host names, separated by commas. Host `n` is at site `n` modulo --sites.
+    /// Host names, separated by commas. Host `n` is at site `n` modulo --sites. A repeated name puts several
+    /// hosts on one machine.
     #[arg(long, required = true, value_delimiter = ',')]
     hosts: Vec<String>,
     /// Receives fleet.toml, inventory.toml, peers/PEER/ and hosts/HOST, which lists that host's peers.
@@ -34,7 +35,10 @@ pub fn provision_hosts(options: &ProvisionOptions) -> Result<()> {
     let hosts_directory = options.output.join("hosts");
     fs::create_dir_all(&hosts_directory)?;
     for host in &options.hosts {
-        let peers = spec.peers.iter().filter(|peer| peer.host.as_ref() == Some(host));
+        let peers = spec
+            .peers
+            .iter()
+            .filter(|peer| peer.advertise.iter().any(|address| address.starts_with(&format!("{host}:"))));
         fs::write(hosts_directory.join(host), peers.map(|peer| peer.name.clone() + "\n").collect::<String>())?;
     }
 
@@ -54,12 +58,13 @@ pub fn provision_hosts(options: &ProvisionOptions) -> Result<()> {
 fn assign_hosts(spec: &mut FleetSpec, hosts: &[String]) -> Result<()> {
     let site_count = spec.sites.len();
     ensure!(hosts.len() >= site_count, "{site_count} sites need at least as many hosts, got {}", hosts.len());
+    let mut next_ports = HashMap::new();
     for (site_index, site) in spec.sites.iter().enumerate() {
-        let site_hosts: Vec<_> = hosts.iter().skip(site_index).step_by(site_count).collect();
+        let site_hosts: Vec<_> = hosts.iter().enumerate().skip(site_index).step_by(site_count).collect();
         for (index, peer) in spec.peers.iter_mut().filter(|peer| peer.site == site.name).enumerate() {
-            let host = site_hosts[index % site_hosts.len()];
-            let port = usize::from(FIRST_PORT) + index / site_hosts.len();
-            peer.host = Some(host.clone());
+            let (host_index, host) = site_hosts[index % site_hosts.len()];
+            let port = *next_ports.entry(host).and_modify(|port| *port += 1).or_insert(FIRST_PORT);
+            peer.host = Some(format!("host-{host_index}"));
             peer.listen = format!("0.0.0.0:{port}");
             peer.api = Some(peer.listen.clone());
             peer.advertise = Some(format!("{host}:{port}"));
@@ -79,5 +84,14 @@ mod tests {
         let addresses: Vec<_> = spec.peers.iter().map(|peer| peer.advertise.as_deref().unwrap()).collect();
         assert_eq!(addresses, ["a:7400", "b:7400", "c:7400", "d:7400", "a:7401", "b:7401"]);
         assert!(assign_hosts(&mut spec, &["a".to_owned()]).is_err());
+    }
+
+    #[test]
+    fn repeated_name_is_a_further_host_on_the_same_machine() {
+        let mut spec = FleetSpec::new(1, 2, 0);
+        assign_hosts(&mut spec, &["a", "a"].map(String::from)).unwrap();
+        let addresses: Vec<_> = spec.peers.iter().map(|peer| peer.advertise.as_deref().unwrap()).collect();
+        assert_eq!(addresses, ["a:7400", "a:7401"]);
+        assert_ne!(spec.peers[0].host, spec.peers[1].host);
     }
 }

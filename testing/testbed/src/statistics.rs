@@ -11,6 +11,8 @@ pub struct Percentiles {
     pub count: usize,
     /// The median.
     pub p50: f64,
+    /// The 90th percentile.
+    pub p90: f64,
     /// The 99th percentile.
     pub p99: f64,
     /// The largest value.
@@ -24,14 +26,15 @@ impl FromIterator<f64> for Percentiles {
             return Self::default();
         }
         values.sort_by(f64::total_cmp);
-        let [p50, p99, max] = [50, 99, 100].map(|percent| values[(values.len() * percent).div_ceil(100) - 1]);
-        Self { count: values.len(), p50, p99, max }
+        let [p50, p90, p99, max] = [50, 90, 99, 100].map(|percent| values[(values.len() * percent).div_ceil(100) - 1]);
+        Self { count: values.len(), p50, p90, p99, max }
     }
 }
 
 impl fmt::Display for Percentiles {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "p50 {:.1}, p99 {:.1}, max {:.1} (n = {})", self.p50, self.p99, self.max, self.count)
+        let Self { count, p50, p90, p99, max } = self;
+        write!(formatter, "p50 {p50:.1}, p90 {p90:.1}, p99 {p99:.1}, max {max:.1} (n = {count})")
     }
 }
 
@@ -45,7 +48,7 @@ mod tests {
             let successes = (1..=100 - failure_count).map(f64::from);
             successes.chain((0..failure_count).map(|_| f64::INFINITY)).collect::<Percentiles>()
         };
-        assert_eq!(summarize(1), Percentiles { count: 100, p50: 50.0, p99: 99.0, max: f64::INFINITY });
+        assert_eq!(summarize(1), Percentiles { count: 100, p50: 50.0, p90: 90.0, p99: 99.0, max: f64::INFINITY });
         assert_eq!(summarize(2).p99, f64::INFINITY);
     }
 }

@@ -128,6 +128,7 @@ async fn measure_deployment(options: &BenchOptions, deployment: Arc<Deployment>)
         tokio::join!(load, measurement, inject_faults(options, &deployment, &workload.recorder, start));
     let mut trials = trials?;
     trials.retain(|trial| trial.scheduled_start >= start);
+    std::fs::write(deployment.output_directory.join("trials.json"), serde_json::to_vec(&trials)?)?;
     resources.extend(uplink_usage::summarize_usage(&deployment, &trials, &earlier_bytes));
 
     let watcher_delay_ms = watchers.measure_delays(&trials).await;

@@ -212,6 +212,7 @@ mod tests {
             size,
             payload_bytes: size,
             writer: 0,
+            reader: 1,
             link: LinkClass::Fibre,
             floor_ms: 0.0,
             save_end: Timestamp(100_000),
@@ -233,7 +234,7 @@ mod tests {
         assert_eq!((headline.conflict_count, headline.failed_save_count), (1, 1));
         assert_eq!(
             headline.save_to_read_ms,
-            Percentiles { count: 2, p50: 123.0, p99: f64::INFINITY, max: f64::INFINITY }
+            Percentiles { count: 2, p50: 123.0, p90: f64::INFINITY, p99: f64::INFINITY, max: f64::INFINITY }
         );
     }
 }

@@ -57,6 +57,7 @@ pub(super) enum WorkloadKind {
 }
 
 /// One scheduled save and its reads.
+#[derive(Serialize)]
 pub(super) struct Trial {
     pub scheduled_start: Timestamp,
     /// The kind of save, such as `overwrite`.
@@ -67,6 +68,8 @@ pub(super) struct Trial {
     pub payload_bytes: u64,
     /// The index of the writer's endpoint.
     pub writer: usize,
+    /// The index of the endpoint that reads the saved version.
+    pub reader: usize,
     /// The slower of the writer's and the reader's links.
     pub link: LinkClass,
     /// The least save-to-read time that the links allow, or 0 if they are not emulated.
@@ -80,7 +83,7 @@ pub(super) struct Trial {
 }
 
 /// Durations in milliseconds, each infinite if its step or an earlier one failed.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize)]
 pub(super) struct ReadTimes {
     /// From the save's reply until the reader's peer shows that version or a later one.
     pub visible_ms: f64,
@@ -272,6 +275,7 @@ impl Workload {
             size,
             payload_bytes,
             writer: clients[0],
+            reader: clients[1],
             link: writer.link.max(reader.link),
             floor_ms,
             save_end,
