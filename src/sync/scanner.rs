@@ -187,7 +187,7 @@ impl Scanner {
         }
         for (key, mut names) in spellings {
             // Any other choice could replace what was saved from another file.
-            names.sort_by_key(|name| (name != get_name(tree, &key), name.clone()));
+            names.sort_by_cached_key(|name| (name != get_name(tree, &key), name.clone()));
             if let [name, other_name, ..] = &names[..] {
                 let detail =
                     format!("{other_name:?} is not saved, because the drive takes it for {name:?}; rename one of them");

@@ -216,7 +216,7 @@ impl UnsavedStore {
     /// Returns the edits, oldest first, except those of [`Self::list_damaged_edits`].
     pub fn list_edits(&self) -> Result<Vec<UnsavedEdit>> {
         let mut edits = Vec::from_iter(self.list_record_paths()?.iter().filter_map(|path| self.read_record(path).ok()));
-        edits.sort_by_key(|edit| edit.failed_ns);
+        edits.sort_by_cached_key(|edit| edit.failed_ns);
         Ok(edits)
     }
 

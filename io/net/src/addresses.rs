@@ -85,7 +85,7 @@ impl Network {
             ips = interfaces.map(|interface| interface.ip()).collect();
         }
         ips.retain(|ip| !ip.is_loopback());
-        ips.sort_by_key(IpAddr::is_ipv6);
+        ips.sort_by_cached_key(IpAddr::is_ipv6);
         ips.into_iter().take(MAX_ADDRESS_COUNT).map(|ip| SocketAddr::new(ip, socket_address.port())).collect()
     }
 

@@ -101,7 +101,7 @@ mod tests {
             relay.accept_connection(relay.quic.accept().await.unwrap(), crate::LinkProtocol::Udp).await.unwrap()
         };
         let mut links = [accept_link().await, accept_link().await];
-        links.sort_by_key(|link| link.connection.remote_address() != laptop.get_local_address().unwrap());
+        links.sort_by_cached_key(|link| link.connection.remote_address() != laptop.get_local_address().unwrap());
         let [from_laptop, to_server] = links.each_ref().map(|link| &link.connection);
         let forward_request = async |header: RequestHeader, payload: &[u8]| {
             let (mut request_stream, mut reply_stream) = to_server.open_bi().await.unwrap();

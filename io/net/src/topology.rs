@@ -113,7 +113,7 @@ impl RoutingTable {
     pub(crate) fn list_dialable_servers(&self) -> Vec<PeerId> {
         let servers = self.roster.iterate_servers().filter(|server| self.is_dialable_server(server));
         let mut servers: Vec<_> = servers.map(|server| server.id).collect();
-        servers.sort_by_key(|server| server.0.wrapping_sub(self.local_peer.0));
+        servers.sort_by_cached_key(|server| server.0.wrapping_sub(self.local_peer.0));
         servers
     }
 
@@ -226,7 +226,7 @@ impl RoutingTable {
             let mut relay_servers: Vec<_> =
                 self.iterate_relay_servers(seed ^ self.local_peer.0.rotate_left(16) ^ destination.id.0).collect();
             // A partition between two sites also separates the relay servers at those sites.
-            relay_servers.sort_by_key(|relay_server| {
+            relay_servers.sort_by_cached_key(|relay_server| {
                 self.is_local(*relay_server) || self.is_same_site(*relay_server, destination.id)
             });
             candidates.extend(build_candidates(relay_servers, relay_server_limit, MAX_RELAY_SERVER_FAILURE_COUNT));

@@ -42,7 +42,7 @@ impl Node {
     pub(crate) async fn check_sites(&self) -> Vec<SiteConnectivity> {
         let roster = self.roster.get_roster();
         let mut servers: Vec<&Peer> = roster.iterate_servers().collect();
-        servers.sort_by_key(|server| server.site);
+        servers.sort_by_cached_key(|server| server.site);
         let sites = servers.chunk_by(|left, right| left.site == right.site);
         join_all(Vec::from_iter(sites.map(|servers| self.check_site(&roster, servers)))).await
     }
@@ -57,7 +57,7 @@ impl Node {
         let results = servers.iter().zip(diagnoses);
         let mut results: Vec<_> =
             results.map(|(server, diagnosis)| (server.id, describe_server(roster, server, diagnosis))).collect();
-        results.sort_by_key(|(_, result)| result.route);
+        results.sort_by_cached_key(|(_, result)| result.route);
         let (best_server, route) = (results[0].0, results[0].1.route);
         let round_trip = self.environment.transport.get_round_trip_time(best_server);
         SiteConnectivity {

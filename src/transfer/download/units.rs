@@ -184,7 +184,7 @@ impl Downloader<'_> {
             .find(|renames| !renames.iter().any(|(.., backup_path)| exists(backup_path)))
             .expect("the numbers are endless");
         // After a kill, the next `get` replaces the remaining files.
-        renames.sort_by_key(|(_, path, _)| !edited_paths.contains(&path));
+        renames.sort_by_cached_key(|(_, path, _)| !edited_paths.contains(&path));
         for (remote_path, path, backup_path) in renames.iter().filter(|(_, path, _)| exists(path)) {
             rename_no_replace(path, backup_path).with_context(|| format!("cannot rename {}", path.display()))?;
             self.bases.remove_base(remote_path, path)?;

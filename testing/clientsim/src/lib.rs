@@ -73,7 +73,7 @@ pub fn check_schedules<C: Client>(seeds: Range<u64>) -> Statistics {
     println!("{} schedules: {statistics:#?}", reports.len());
     let mut failures =
         Vec::from_iter(reports.iter().filter_map(|(seed, report)| Some((seed, report.violation.as_ref()?, report))));
-    failures.sort_by_key(|(seed, _, report)| (report.trace.len(), **seed));
+    failures.sort_by_cached_key(|(seed, _, report)| (report.trace.len(), **seed));
     for (seed, Violation { rule, detail }, _) in &failures {
         println!("seed {seed}: {rule:?}: {detail}");
     }

@@ -74,7 +74,7 @@ pub async fn walk_changes(
         .try_buffer_unordered(MAX_CONCURRENT_HISTORIES)
         .boxed();
     let keep_newest = |changes: &mut Vec<VersionInfo>| {
-        changes.sort_by_key(|info| Reverse(ChangeCursor::from(info)));
+        changes.sort_by_cached_key(|info| Reverse(ChangeCursor::from(info)));
         changes.truncate(limit);
     };
     while let Some(versions) = histories.try_next().await? {

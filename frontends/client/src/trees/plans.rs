@@ -158,7 +158,7 @@ impl TreePlan {
         unchanged_count -= (groups.iter().map(Vec::len).sum::<usize>() - change_count) as u64;
         let mut steps =
             Vec::from_iter(groups.into_iter().map(|changes| TreeStep::new(changes, &unrestored_paths, &directory_ids)));
-        steps.sort_by_key(|step| step.order);
+        steps.sort_by_cached_key(|step| step.order);
         Self { steps, directory_ids, unchanged_count }
     }
 

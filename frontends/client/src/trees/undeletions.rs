@@ -278,7 +278,7 @@ fn find_start_time(tombstone: &VersionInfo, deletions: &[Deletion]) -> i64 {
     let is_earlier =
         |version: &&VersionInfo| version.member == tombstone.member && version.saved_ns <= tombstone.saved_ns;
     let mut versions = Vec::from_iter(versions.filter(is_earlier));
-    versions.sort_by_key(|version| version.saved_ns);
+    versions.sort_by_cached_key(|version| version.saved_ns);
     let mut start_ns = tombstone.saved_ns;
     for version in versions.into_iter().rev() {
         let is_deletion = version.deleted && version.moved_to.is_none();

@@ -70,7 +70,7 @@ impl UnsavedStore {
                 None => units.push(vec![edit]),
             }
         }
-        units.iter_mut().for_each(|unit| unit.sort_by_key(|edit| edit.path.fold() != get_unit_key(&edit.path)));
+        units.iter_mut().for_each(|unit| unit.sort_by_cached_key(|edit| edit.path.fold() != get_unit_key(&edit.path)));
         Ok(units)
     }
 

@@ -42,7 +42,7 @@ pub fn may_be_unit_file(path: &DrivePath) -> bool {
 fn select_order(mut files: Vec<SourceFile>, first_name: &str) -> Vec<String> {
     files.retain(|file| file.name.parse().is_ok_and(|path| !may_be_unit_file(&path)));
     let mut orders = [files.clone(), files.clone(), files];
-    orders[0].sort_by_key(|file| file.inode_number);
+    orders[0].sort_by_cached_key(|file| file.inode_number);
     orders[2].sort_by(|left, right| left.name.cmp(&right.name));
     let order = orders.into_iter().find(|order| order.first().is_some_and(|first| first.name == first_name));
     order.into_iter().flatten().rev().map(|file| file.name).collect()

@@ -25,7 +25,7 @@ type Candidate = (SiteId, LinkClass, LinkMeasurement);
 /// Returns the sites whose class should change, each with its new class.
 fn plan_changes(mut sites: Vec<Candidate>) -> Vec<(SiteId, LinkClass)> {
     let is_near = |measurement: &LinkMeasurement| measurement.round_trip < DISTANT_ROUND_TRIPS.1;
-    sites.sort_by_key(|(site, _, measurement)| (is_near(measurement), measurement.get_min_rate(), *site));
+    sites.sort_by_cached_key(|(site, _, measurement)| (is_near(measurement), measurement.get_min_rate(), *site));
     let Some(&(.., reference)) = sites.iter().rev().nth(MIN_FAST_SITE_COUNT - 1).filter(|site| is_near(&site.2)) else {
         return Vec::new();
     };

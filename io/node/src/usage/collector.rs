@@ -80,7 +80,7 @@ impl Usage {
             entries.extend(reports.into_iter().map(|(peer, (time, report))| (peer, (convert_time(time), report))));
         }
         // The last entry of each peer stays.
-        entries.sort_by_key(|(_, (time, _))| *time);
+        entries.sort_by_cached_key(|(_, (time, _))| *time);
         entries.into_iter().collect()
     }
 

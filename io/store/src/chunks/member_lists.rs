@@ -71,7 +71,7 @@ impl MemberLists {
             result => result?,
         };
         let mut members = Vec::from_iter(records.chunks(RECORD_BYTES).filter_map(|record| decode_record(pack, record)));
-        members.sort_by_key(|(_, extent)| extent.offset);
+        members.sort_by_cached_key(|(_, extent)| extent.offset);
         let mut previous_end = 0;
         members.retain(|(_, extent)| {
             let end = extent.offset.saturating_add(extent.length);

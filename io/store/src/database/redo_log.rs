@@ -62,7 +62,7 @@ pub(super) fn read_intact_batches(path: &Path, committed_count: u64) -> Vec<Byte
         FILE_SUFFIXES.map(|suffix| Bytes::from(std::fs::read(append_suffix(path, suffix)).unwrap_or_default()));
     let mut frames: Vec<_> =
         contents.iter().flat_map(parse_frames).filter(|frame| frame.number > committed_count).collect();
-    frames.sort_by_key(|frame| frame.number);
+    frames.sort_by_cached_key(|frame| frame.number);
     frames.into_iter().map(|frame| frame.batch).collect()
 }
 
@@ -78,7 +78,7 @@ impl RedoLog {
             io::Result::Ok((parse_frames(&content), content, file))
         });
         let mut files = [first?, second?];
-        files.sort_by_key(|(frames, ..)| frames.first().map(|frame| frame.number));
+        files.sort_by_cached_key(|(frames, ..)| frames.first().map(|frame| frame.number));
         let mut batches = Vec::new();
         let [first, second] = files.map(|(frames, content, file)| {
             let (mut length, mut last_number) = (0, 0);
@@ -98,7 +98,7 @@ impl RedoLog {
             io::Result::Ok(LogFile { file, length: length as u64, last_number })
         });
         let mut files = [first?, second?];
-        files.sort_by_key(|file| file.last_number);
+        files.sort_by_cached_key(|file| file.last_number);
         Ok((Self { files }, batches))
     }
 

@@ -114,7 +114,7 @@ impl Repair {
             let boot_id = if is_own { UNCONFIRMED } else { holder.boot_id };
             holders.push((Holder { boot_id, ..holder }, checkpoints.get_number(holder.boot_id)?));
         }
-        holders.sort_by_key(|(holder, _)| holder.peer);
+        holders.sort_by_cached_key(|(holder, _)| holder.peer);
         let id = truncate_hash(hash_value("archive group", &Vec::from_iter(holders.iter().map(|(holder, _)| holder))));
         let mut group =
             database.get_value(GROUPS, &id).unwrap_or(Group { id, holders: holders.clone(), member_count: 0 });
@@ -207,7 +207,7 @@ impl Repair {
         let cursor = rows.get(PAGE_LENGTH - 1).map(|(key, _)| key.clone()).unwrap_or_default();
         database.put_value(ARCHIVE_STATE, AUDIT_CURSOR_KEY, &cursor);
         let mut references = self.remove_members(rows).await;
-        references.sort_by_key(|reference| reference.file_key);
+        references.sort_by_cached_key(|reference| reference.file_key);
         references
     }
 

@@ -83,7 +83,7 @@ impl Repair {
     ) -> Result<(), ConsensusError> {
         let roster = self.roster.get_roster();
         references.retain(|evaluated| !roster.is_purged(file_key, evaluated.reference.root, evaluated.state.version));
-        references.sort_by_key(|evaluated| evaluated.state.version);
+        references.sort_by_cached_key(|evaluated| evaluated.state.version);
         let may_propose = !is_log_busy || references.iter().any(|evaluated| self.is_expiry_overdue(evaluated));
         let result = match references.last_mut() {
             Some(newest) if may_propose && newest.state.version > newest.expired_version => {

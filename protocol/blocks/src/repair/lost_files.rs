@@ -166,7 +166,7 @@ impl Repair {
         };
         let mut queries: Vec<_> = contents.into_iter().map(build_query).collect();
         let mut servers = Vec::from_iter(view.iterate_live_servers());
-        servers.sort_by_key(|&server| self.environment.transport.get_round_trip_time(server));
+        servers.sort_by_cached_key(|&server| self.environment.transport.get_round_trip_time(server));
         // The recorded holders come first, so that a server which holds nothing gets no query.
         for is_recorded in [true, false] {
             for &server in &servers {

@@ -83,7 +83,7 @@ impl Membership {
         let acceptors = acceptors.filter(|&acceptor| !query.0.is_empty() && self.liveness.is_live(acceptor));
         let calls = acceptors.map(|acceptor| self.environment.call(acceptor, query, self.get_brief_timeout(acceptor)));
         let mut registrations = Vec::from_iter(join_all(calls).await.into_iter().flatten().flatten());
-        registrations.sort_by_key(|(_, registration)| registration.start_time_ns);
+        registrations.sort_by_cached_key(|(_, registration)| registration.start_time_ns);
         registrations.into_iter().map(|(server, registration)| (server, registration.boot_id)).collect()
     }
 }

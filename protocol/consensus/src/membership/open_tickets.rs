@@ -24,7 +24,7 @@ impl Membership {
         let roster = self.read_roster_as_admin(timeout).await?;
         let (now, mut tickets) = (self.read_wall_time(timeout).await?.earliest, self.roster.list_open_tickets());
         tickets.retain(|(terms, _)| terms.expires_at >= now);
-        tickets.sort_by_key(|(terms, _)| terms.expires_at);
+        tickets.sort_by_cached_key(|(terms, _)| terms.expires_at);
         let describe_ticket = |(terms, use_count): (TicketTerms, u32)| TicketInfo {
             id: format_ticket_id(terms.ticket_key),
             role: terms.role,

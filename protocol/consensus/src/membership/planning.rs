@@ -186,7 +186,7 @@ impl ServerHealth {
             }
         }
         // The roster log goes first, because no other shard can move once that has lost its quorum.
-        plan.sort_by_key(|&(is_optional, id, _)| (is_optional, id != ShardId::ROSTER, id));
+        plan.sort_by_cached_key(|&(is_optional, id, _)| (is_optional, id != ShardId::ROSTER, id));
         // A renewal moves no data either.
         let moves_data = |shard: &Shard| shard.get_active_sets()[0].acceptors != shard.get_acceptor_set().acceptors;
         let moving_count = moving_shards.iter().filter(|(_, shard)| moves_data(shard)).count();

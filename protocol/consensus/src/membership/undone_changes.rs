@@ -153,7 +153,7 @@ impl Membership {
         let mut servers = Vec::from_iter(roster.iterate_servers().filter_map(|server| find_boot(server.id)));
         if is_laptop {
             // The servers pass it on, which spares the laptop's uplink.
-            servers.sort_by_key(|&(server, _)| self.roster.estimate_round_trip_time(server));
+            servers.sort_by_cached_key(|&(server, _)| self.roster.estimate_round_trip_time(server));
             servers.truncate(2);
         }
         let reports =

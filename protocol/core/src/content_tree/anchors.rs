@@ -79,10 +79,10 @@ impl AnchorIndex {
             matches.extend((found.base_offset != AMBIGUOUS).then_some(found));
             start = found.position + ANCHOR_BYTES;
         }
-        matches.sort_unstable_by_key(|found| found.base_offset);
+        matches.sort_by_cached_key(|found| found.base_offset);
         let groups = matches.chunk_by(|first, second| first.base_offset == second.base_offset);
         let mut unique: Vec<_> = groups.filter(|group| group.len() == 1).map(|group| group[0]).collect();
-        unique.sort_unstable_by_key(|found| found.position);
+        unique.sort_by_cached_key(|found| found.position);
         let is_supported = |&(index, &found): &(usize, &AnchorMatch)| {
             let neighbors = &unique[index.saturating_sub(SUPPORT_RADIUS)..unique.len().min(index + SUPPORT_RADIUS + 1)];
             // Each match supports itself.

@@ -146,7 +146,7 @@ async fn join_children<T>(tasks: Vec<BoxFuture<'_, Result<T, ContentError>>>) ->
     let tasks: Vec<_> =
         tasks.into_iter().enumerate().map(|(index, task)| task.map_ok(move |value| (index, value))).collect();
     let mut results: Vec<_> = stream::iter(tasks).buffer_unordered(MAX_CONCURRENT_CHILDREN).try_collect().await?;
-    results.sort_unstable_by_key(|(index, _)| *index);
+    results.sort_by_cached_key(|(index, _)| *index);
     Ok(results.into_iter().map(|(_, value)| value).collect())
 }
 

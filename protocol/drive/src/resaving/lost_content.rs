@@ -157,7 +157,7 @@ impl Resaver {
         let Some(file_key) = head.get_file_key() else { return Vec::new() };
         let mut entries = self.metadata_reader.list_held_entries(file_key);
         entries.extend(iterate_entries(head).cloned());
-        entries.sort_by_key(|entry| entry.version);
+        entries.sort_by_cached_key(|entry| entry.version);
         entries.dedup_by_key(|entry| entry.version);
         entries.retain(|entry| entry.version > head.get_expired_version());
         entries.into_iter().map(|entry| (file_key, entry)).collect()

@@ -37,7 +37,7 @@ impl UndoneSave {
     pub fn new(file_key: FileKey, head: &Record, mut entries: Vec<Entry>, stored_ns: i64) -> Option<Self> {
         // A parent intent fails only if its directory's name is taken, and then its writer saves the same content there.
         entries.extend(head.entry.iter().chain(head.get_parent_intent().map(|intent| &intent.entry)).cloned());
-        entries.sort_by_key(|entry| std::cmp::Reverse(entry.version));
+        entries.sort_by_cached_key(|entry| std::cmp::Reverse(entry.version));
         entries.dedup_by_key(|entry| entry.version);
         let is_later = |entry: &Entry| entries.first().is_none_or(|newest| newest.version < entry.version);
         let intended_entry = head.get_intent().map(|intent| intent.entry.clone()).filter(is_later);

@@ -122,7 +122,7 @@ impl RecentFiles {
             Some(((rank, size.map(|size| size.abs_diff(reference.tree.size))), reference))
         });
         let mut ranked: Vec<_> = ranked.collect();
-        ranked.sort_by_key(|(rank, _)| *rank);
+        ranked.sort_by_cached_key(|(rank, _)| *rank);
         ranked.into_iter().take(MAX_CANDIDATE_COUNT).map(|(_, reference)| reference.clone()).collect()
     }
 }

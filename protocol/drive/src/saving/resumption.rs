@@ -88,7 +88,7 @@ impl Drop for Resumption {
 fn record_upload(environment: &Environment, file_key: FileKey, key_version: KeyVersion) -> [u8; 32] {
     let database = &environment.database;
     let mut rows: Vec<(_, UnfinishedUpload)> = database.iterate_prefix(UNFINISHED_UPLOADS, Vec::new()).collect();
-    rows.sort_by_key(|(_, upload)| std::cmp::Reverse(upload.started_ns));
+    rows.sort_by_cached_key(|(_, upload)| std::cmp::Reverse(upload.started_ns));
     rows.into_iter()
         .skip(MAX_UNFINISHED_UPLOADS - 1)
         .for_each(|(key, _)| database.delete_value(UNFINISHED_UPLOADS, key));

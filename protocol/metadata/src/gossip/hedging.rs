@@ -58,7 +58,7 @@ impl Hedger {
         {
             let mut demoted_until = self.demoted_until.lock();
             demoted_until.retain(|_, until| *until > start_time);
-            servers.sort_by_key(|server| demoted_until.contains_key(server));
+            servers.sort_by_cached_key(|server| demoted_until.contains_key(server));
         }
         servers.truncate(MAX_ATTEMPTS);
         let mut unasked = servers.iter().copied().enumerate();

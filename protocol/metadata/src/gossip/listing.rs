@@ -325,7 +325,7 @@ impl MetadataReader {
             entries.extend(
                 listed.filter(|listed| query.has_tombstones || !listed.is_available || !listed.entry.is_tombstone()),
             );
-            entries.sort_by_key(|listed| listed.file_key);
+            entries.sort_by_cached_key(|listed| listed.file_key);
             // Deleted names that fall back have filled the page, so the directory is not listed whole after all.
             if entries.len() > limit && is_whole {
                 (entries, is_continuation) = (Vec::new(), true);

@@ -142,7 +142,7 @@ pub fn detect_moves(tree: &Tree, nodes: &[(&Key, &Node)], busy_keys: &BTreeSet<K
     }
     // The last candidate is preferred: one with a known destination, and then an edited one.
     for candidates in sources.values_mut() {
-        candidates.sort_by_key(|(key, record)| {
+        candidates.sort_by_cached_key(|(key, record)| {
             (record.destination != Destination::Unknown, tree.get_node(key).has_local_change())
         });
     }

@@ -131,7 +131,7 @@ impl Model {
             (is_new && self.find_outcome(intent, newest)?).then(|| (file_key, intent.clone()))
         };
         let mut intents: Vec<_> = heads.chain([newest]).filter_map(find_intent).collect();
-        intents.sort_by_key(|(_, intent)| intent.parent.map(|link| link.depth));
+        intents.sort_by_cached_key(|(_, intent)| intent.parent.map(|link| link.depth));
         for (file_key, intent) in intents {
             self.add_entry(file_key, &intent.entry)?;
             self.count_event("committed parent intents");

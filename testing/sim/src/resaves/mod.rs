@@ -174,7 +174,7 @@ impl Schedule {
         let (mut order, has_purge) =
             (world.generate_sample(&peers, peers.len()), !self.model.lock().purged_contents.is_empty());
         // No peer can respect a purge that only a stopped one remembers.
-        order.sort_by_key(|&peer| has_purge && peer == self.laptops[1]);
+        order.sort_by_cached_key(|&peer| has_purge && peer == self.laptops[1]);
         for peer in order {
             if !world.is_running(peer) {
                 if has_purge && peer == self.laptops[1] {

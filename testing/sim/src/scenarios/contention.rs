@@ -115,7 +115,7 @@ fn save_beside_stalled_saves(chunk_size: u32, save_count: usize, length: usize) 
     let (directory, victims) = (0..16)
         .find_map(|directory| {
             let mut acceptors = list_acceptors(format!("{directory}/first"));
-            acceptors.sort_by_key(|acceptor| root_acceptors.contains(acceptor));
+            acceptors.sort_by_cached_key(|acceptor| root_acceptors.contains(acceptor));
             acceptors.truncate(3);
             (!root_acceptors.contains(&acceptors[0])).then_some((directory, acceptors))
         })

@@ -253,7 +253,7 @@ fn list_lagging_pin(seed: u64) -> Option<Violation> {
     for _ in 0..40 {
         let paths = world.generate_sample(&PATHS, 3);
         let mut targets = simulation.block_on(join_all(paths.iter().map(|path| writer.read_target(path))));
-        targets.sort_by_key(|target| target.base.is_none());
+        targets.sort_by_cached_key(|target| target.base.is_none());
         let [first, second, _] = <[Target; 3]>::try_from(targets.clone()).ok()?;
         let consistency = world.generate_choice(&[Consistency::Offline, Consistency::Offline, Consistency::Local]);
         let visibility = world.generate_choice(&[Visibility::Newest, Visibility::Pinned]);

@@ -282,7 +282,7 @@ fn generate_acceptor_set(cluster: &Cluster, roster: &Roster, shard: &Shard) -> A
     let mut acceptors = cluster.world.generate_sample(&servers, servers.len());
     if cluster.world.generate_bool(0.7) {
         // An acceptor of both generations carries state from one to the other, which hides a broken handover.
-        acceptors.sort_by_key(|server| shard.get_acceptor_set().acceptors.contains(server));
+        acceptors.sort_by_cached_key(|server| shard.get_acceptor_set().acceptors.contains(server));
     }
     acceptors.truncate(cluster.world.generate_choice(&[1, 2, 3, 3, 3, 3, 4, 5, 5]));
     acceptors.sort();

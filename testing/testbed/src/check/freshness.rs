@@ -94,7 +94,7 @@ fn check_reads<'a>(
     listings: &[&'a Call],
     violations: &mut Violations,
 ) {
-    observations.sort_by_key(|observation| observation.call.end);
+    observations.sort_by_cached_key(|observation| observation.call.end);
     let mut global_watermark = Watermark::default();
     let mut peer_watermarks: HashMap<&str, Watermark<'_>> = HashMap::new();
     for observation in observations {

@@ -178,7 +178,7 @@ pub(super) fn group_writes(entries: &[Entry]) -> BTreeMap<WriteId, WriteLog<'_>>
             writes.entry(write.id).or_insert(WriteLog { write, attempts: Vec::new() }).attempts.push(call);
         }
     }
-    writes.values_mut().for_each(|log| log.attempts.sort_by_key(|call| call.start));
+    writes.values_mut().for_each(|log| log.attempts.sort_by_cached_key(|call| call.start));
     writes
 }
 

@@ -82,7 +82,7 @@ pub(super) fn check_swaps(index: &Index<'_>, violations: &mut Violations) {
         let (parts, end) = (&log.write.parts, log.find_success()?.end);
         Some(DirectoryMove { source: &parts[0].path, target: &parts[1].path, start: log.get_start(), end })
     }));
-    moves.sort_by_key(|applied| applied.start);
+    moves.sort_by_cached_key(|applied| applied.start);
     let final_paths = locate_etags(index);
     let mut check_etag = |etag: &str, path: &str, start: Timestamp, call: &Call| {
         let Some(final_path) = final_paths.get(etag) else {

@@ -119,7 +119,7 @@ impl Planner {
     pub fn redraw_state_loss_servers(&mut self, mut servers: Vec<Server>) {
         // The times of these calls depend on the drive, so they must not advance the plan's generator.
         servers.shuffle(&mut self.rng.clone());
-        servers.sort_by_key(|server| !server.may_be_damaged);
+        servers.sort_by_cached_key(|server| !server.may_be_damaged);
         let mut hosts = BTreeSet::new();
         servers.retain(|server| {
             (hosts.len() < MAX_STATE_LOSSES && hosts.insert(server.host.clone())) || hosts.contains(&server.host)

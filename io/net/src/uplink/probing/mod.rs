@@ -134,7 +134,7 @@ fn permits_probes(limit: Option<u64>) -> bool {
 /// Returns the rate on which `samples` agree. One higher sample is ignored, since a late reader sees a train compressed.
 fn find_agreed_rate(samples: &[u64]) -> Option<u64> {
     let mut rates = samples.to_vec();
-    rates.sort_unstable_by_key(|&rate| Reverse(rate));
+    rates.sort_by_cached_key(|&rate| Reverse(rate));
     if rates.get(1) == Some(&FAST_RATE) {
         return Some(FAST_RATE);
     }

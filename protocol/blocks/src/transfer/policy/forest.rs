@@ -181,7 +181,7 @@ impl Tree {
             Some((member.load? / LOAD_RESOLUTION, member.child_count))
         };
         let start = self.assigned_count;
-        self.nodes[start..].sort_by_key(|node| get_load(members, node).unwrap_or((u32::MAX, u64::MAX)));
+        self.nodes[start..].sort_by_cached_key(|node| get_load(members, node).unwrap_or((u32::MAX, u64::MAX)));
         let count_forwarders = |nodes: &[Node]| nodes.iter().filter(|node| get_load(members, node).is_some()).count();
         let (forwarder_count, heap_length) = (count_forwarders(&self.nodes), count_forwarders(&self.nodes[start..]));
         let old_root_count = self.nodes[..start].iter().filter(|node| node.parent.is_none()).count();

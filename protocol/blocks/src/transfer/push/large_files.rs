@@ -60,7 +60,7 @@ impl BlockService {
     ) {
         let has_room_for_chunks = sum_lengths(objects.iter().map(|(_, bytes)| bytes)) <= MAX_PUSHED_BYTES;
         objects.retain(|(object, _)| object.height > 0 || has_room_for_chunks);
-        objects.sort_by_key(|(object, _)| std::cmp::Reverse(object.height));
+        objects.sort_by_cached_key(|(object, _)| std::cmp::Reverse(object.height));
         let mut length = 0;
         let is_admitted = |bytes: &Bytes| {
             length += bytes.len();

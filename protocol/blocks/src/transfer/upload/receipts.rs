@@ -173,8 +173,9 @@ impl<'a> ReceiptCollector<'a> {
             let signed = Placement::from_holders(self.receipts.iter().map(|receipt| &receipt.holder));
             if planner.count_missing_servers(&signed) == 0 {
                 // Readers rely on the chain order to find the holder whose uplink is idle.
-                self.receipts
-                    .sort_by_key(|receipt| self.placement.iterate_peers().position(|peer| peer == receipt.holder.peer));
+                self.receipts.sort_by_cached_key(|receipt| {
+                    self.placement.iterate_peers().position(|peer| peer == receipt.holder.peer)
+                });
                 let (holders, signatures) =
                     self.receipts.iter().map(|receipt| (receipt.holder, receipt.signature)).unzip();
                 return Some(Ok((Content { root: self.root, holders }, signatures)));
@@ -361,7 +362,7 @@ impl<'a> ReceiptCollector<'a> {
             self.block_service.get_topology(),
             assignments.len().min(if self.has_voters { FAST_QUORUM_SIZE } else { REPLICA_COUNT }),
         );
-        assignments[..required_count].sort_by_key(|assignment| topology.is_local(assignment.peer));
+        assignments[..required_count].sort_by_cached_key(|assignment| topology.is_local(assignment.peer));
         self.delivery.plan_requests(&assignments, pushes_to_sites);
         self.send_fragments();
         if !self.delivery.has_departed() {

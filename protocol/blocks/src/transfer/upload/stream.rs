@@ -217,7 +217,7 @@ impl UploadStream {
                 self.state.lock().placement.iterate_stripe_holders(StripeSet::get_stripe(id)).collect();
             // The object leaves this site once, and passes through no other slow site's uplink.
             let topology = self.block_service.get_topology();
-            chain.sort_by_key(|&peer| (!topology.is_local(peer), !topology.is_well_connected(peer)));
+            chain.sort_by_cached_key(|&peer| (!topology.is_local(peer), !topology.is_well_connected(peer)));
             if self.attempt.is_resumed && self.is_exported(id, &chain).await {
                 return Ok(());
             }

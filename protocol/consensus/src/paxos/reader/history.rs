@@ -164,7 +164,7 @@ impl LogReader {
         let mut intents =
             Vec::from_iter(pages.iter().flat_map(|page| &page.open_intents).filter_map(|it| it.get_intent()));
         intents.retain(|intent| (first_version..next_version).contains(&intent.entry.version));
-        intents.sort_by_key(|intent| intent.entry.version);
+        intents.sort_by_cached_key(|intent| intent.entry.version);
         intents.dedup();
         for intent in intents {
             if self.read_outcome(intent, retry).await? == Some(true) {

@@ -16,7 +16,9 @@ use crate::namespace::reads::MAX_PAGE_LENGTH;
 fn sort_usages(usages: BTreeMap<String, Usage>, keeps_empty: impl Fn(&str) -> bool) -> Vec<NamedUsage> {
     let usages = usages.into_iter().filter(|(name, usage)| *usage != Usage::default() || keeps_empty(name));
     let mut usages = Vec::from_iter(usages.map(|(name, usage)| NamedUsage { name, usage }));
-    usages.sort_by_key(|NamedUsage { usage, .. }| Reverse(usage.current_bytes.saturating_add(usage.retained_bytes)));
+    usages.sort_by_cached_key(|NamedUsage { usage, .. }| {
+        Reverse(usage.current_bytes.saturating_add(usage.retained_bytes))
+    });
     usages
 }
 

@@ -71,7 +71,7 @@ pub(super) fn check_pinned_reads<'a>(
     violations: &mut Violations,
 ) {
     let mut calls = index.calls.to_vec();
-    calls.sort_by_key(|call| call.start);
+    calls.sort_by_cached_key(|call| call.start);
     let mut observations: Vec<Observation<'a>> = Vec::new();
     for call in calls {
         let Request::Read { path, mode: ReadMode::Pinned, part } = &call.request else { continue };
