@@ -27,6 +27,7 @@ mod status;
 mod sync;
 mod undone;
 mod usage;
+mod volumes;
 mod web;
 
 use std::io::{self, Write};
@@ -159,6 +160,9 @@ pub enum ClientCommand {
     /// List and revoke tickets
     #[command(subcommand)]
     Ticket(administration::TicketCommand),
+    /// Create, list, move and delete volumes: top-level directories that can have a home at one site
+    #[command(subcommand)]
+    Volume(volumes::VolumeCommand),
     /// Change a site
     #[command(subcommand)]
     Site(administration::SiteCommand),
@@ -238,6 +242,7 @@ async fn run_client_command(command: ClientCommand, session: &Session) -> Result
         ClientCommand::Invite(arguments) => membership::create_invitation(session, arguments).await,
         ClientCommand::Recover(arguments) => recovery::recover_drive(session, arguments).await,
         ClientCommand::Ticket(command) => administration::run_ticket_command(session, command).await,
+        ClientCommand::Volume(command) => volumes::run_volume_command(session, command).await,
         ClientCommand::Site(command) => administration::run_site_command(session, command).await,
         ClientCommand::Settings(arguments) => administration::show_or_change_settings(session, arguments).await,
         ClientCommand::Undone(arguments) => undone::list_or_dismiss(session, arguments).await,

@@ -5,9 +5,9 @@ use std::time::Duration;
 use async_trait::async_trait;
 use meshdrive_core::interface::{
     Administration, AuditPage, ChangeOptions, DirectoryPage, DriveResult, DriveSettings, Invitation, InvitationRequest,
-    KeyRotation, MemberInfo, PageRequest, PeerInfo, PinAction, PurgeReport, RecoveryRequest, RelayAddress, RelayReport,
-    RemovalRequest, Role, ServerPins, SettingsChange, SiteConnectivity, Status, SyncStatus, TicketInfo, UndoneList,
-    WriteOptions,
+    KeyRotation, MemberInfo, NewVolume, PageRequest, PeerInfo, PinAction, PurgeReport, RecoveryRequest, RelayAddress,
+    RelayReport, RemovalRequest, Role, ServerPins, SettingsChange, SiteConnectivity, Status, SyncStatus, TicketInfo,
+    UndoneList, VolumeInfo, VolumeSettings, WriteOptions,
 };
 use meshdrive_core::path::DrivePath;
 use reqwest::Method;
@@ -16,7 +16,7 @@ use crate::HttpDrive;
 use crate::call::{Call, convert_error};
 use crate::wire::{
     ConnectivityList, DriveIdentity, EmptyReply, MemberList, PeerList, PurgeRequest, RoleChange, SitePinList,
-    SiteQuery, SyncList, TicketList, encode_segment,
+    SiteQuery, SyncList, TicketList, VolumeList, encode_segment,
 };
 
 impl Call<'_> {
@@ -144,6 +144,29 @@ impl Administration for HttpDrive {
             .receive_json::<EmptyReply>()
             .await
             .map(drop)
+    }
+
+    async fn list_volumes(&self) -> DriveResult<Vec<VolumeInfo>> {
+        Ok(Call::new(self, Method::GET, "/v1/volumes").receive_json::<VolumeList>().await?.volumes)
+    }
+
+    async fn create_volume(&self, request: NewVolume, timeout: Duration) -> DriveResult<VolumeInfo> {
+        Call::new(self, Method::POST, "/v1/volumes").with_json(&request).with_timeout(timeout).receive_json().await
+    }
+
+    async fn change_volume(
+        &self,
+        name: &str,
+        settings: VolumeSettings,
+        options: ChangeOptions,
+    ) -> DriveResult<VolumeInfo> {
+        let call = Call::new(self, Method::PATCH, &format!("/v1/volumes/{}", encode_segment(name)));
+        call.with_json(&settings).with_change_options(options)?.receive_json().await
+    }
+
+    async fn delete_volume(&self, name: &str, timeout: Duration) -> DriveResult<()> {
+        let call = Call::new(self, Method::DELETE, &format!("/v1/volumes/{}", encode_segment(name)));
+        call.with_timeout(timeout).receive_json::<EmptyReply>().await.map(drop)
     }
 
     async fn list_tickets(&self, timeout: Duration) -> DriveResult<Vec<TicketInfo>> {

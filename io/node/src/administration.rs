@@ -6,9 +6,9 @@ use std::time::Duration;
 use async_trait::async_trait;
 use meshdrive_core::interface::{
     Administration, AuditPage, ChangeOptions, DirectoryPage, DriveResult, DriveSettings, Invitation, InvitationRequest,
-    KeyRotation, MemberInfo, PageRequest, PeerInfo, PinAction, PurgeReport, RecoveryRequest, RelayAddress, RelayReport,
-    RemovalRequest, Role, ServerPins, SettingsChange, SiteConnectivity, Status, SyncStatus, TicketInfo, UndoneList,
-    WriteOptions,
+    KeyRotation, MemberInfo, NewVolume, PageRequest, PeerInfo, PinAction, PurgeReport, RecoveryRequest, RelayAddress,
+    RelayReport, RemovalRequest, Role, ServerPins, SettingsChange, SiteConnectivity, Status, SyncStatus, TicketInfo,
+    UndoneList, VolumeInfo, VolumeSettings, WriteOptions,
 };
 use meshdrive_core::path::DrivePath;
 
@@ -119,6 +119,27 @@ impl Administration for Node {
 
     async fn change_settings(&self, change: SettingsChange, options: ChangeOptions) -> DriveResult<()> {
         self.explain_result(self.membership.change_settings(change, options).await, REQUEST_OUTCOME)
+    }
+
+    async fn list_volumes(&self) -> DriveResult<Vec<VolumeInfo>> {
+        Ok(self.membership.list_volumes())
+    }
+
+    async fn create_volume(&self, request: NewVolume, timeout: Duration) -> DriveResult<VolumeInfo> {
+        self.explain_result(Box::pin(self.add_volume(&request, timeout)).await, REQUEST_OUTCOME)
+    }
+
+    async fn change_volume(
+        &self,
+        name: &str,
+        settings: VolumeSettings,
+        options: ChangeOptions,
+    ) -> DriveResult<VolumeInfo> {
+        self.explain_result(self.membership.move_home(name, &settings.home, options).await, REQUEST_OUTCOME)
+    }
+
+    async fn delete_volume(&self, name: &str, timeout: Duration) -> DriveResult<()> {
+        self.explain_result(Box::pin(self.remove_volume(name, timeout)).await, REQUEST_OUTCOME)
     }
 
     async fn list_tickets(&self, timeout: Duration) -> DriveResult<Vec<TicketInfo>> {

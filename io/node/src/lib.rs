@@ -21,6 +21,7 @@ mod status;
 mod storage;
 mod syncs;
 mod usage;
+mod volume_changes;
 
 use std::sync::Arc;
 

@@ -14,6 +14,11 @@ use crate::path::{DrivePath, fold_name};
 use crate::record::LogId;
 use crate::roster::Roster;
 
+/// The most volumes that a drive can have had. Every peer holds every row in memory.
+pub const MAX_VOLUME_COUNT: usize = 4096;
+/// The most of those with a home.
+pub const MAX_HOME_COUNT: usize = 256;
+
 /// Shards that never wait for those of another scope. No transaction, fence or history epoch crosses scopes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Scope {

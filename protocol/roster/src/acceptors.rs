@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use meshdrive_core::content::REPLICA_COUNT;
-use meshdrive_core::ids::{PeerId, ShardId, compute_rendezvous_weight};
+use meshdrive_core::ids::{PeerId, ShardId, SiteId, compute_rendezvous_weight};
 use meshdrive_core::roster::{AcceptorSet, Peer, PeerKind, Roster, Shard};
 
 use crate::error::{RosterError, require};
@@ -43,23 +43,55 @@ pub(crate) fn check_boot_ids(AcceptorSet { acceptors, boot_ids }: &AcceptorSet) 
 
 /// Returns the preferred acceptors of `shard` among the eligible servers that are not draining, in ascending order.
 ///
-/// In order of importance, it avoids shared hosts, a quorum that depends on one site, slow sites and
-/// shared sites. Rendezvous hashing breaks ties, so the load is even, every server computes the same result, and a
+/// In order of importance, it avoids servers away from the shard's home, shared hosts, a quorum that depends on one site,
+/// slow sites and shared sites. Rendezvous hashing breaks ties, so the load is even, every server computes the same result, and a
 /// new server takes over only its own share.
 pub fn select_acceptors(roster: &Roster, shard: ShardId, is_eligible: impl Fn(PeerId) -> bool) -> Vec<PeerId> {
+    select_servers(roster, shard, roster.get_home_site(shard), is_eligible)
+}
+
+/// Returns what [`select_acceptors`] will prefer once `shard` is that of a home at `site`.
+pub fn select_home_acceptors(roster: &Roster, shard: ShardId, site: SiteId) -> Vec<PeerId> {
+    select_servers(roster, shard, Some(site), |_| true)
+}
+
+/// Returns how many acceptors `shard` should have.
+pub fn get_acceptor_count(roster: &Roster, shard: ShardId) -> usize {
+    get_set_size(roster, roster.get_home_site(shard))
+}
+
+/// A cold start waits for every acceptor, so a home has remote ones only while its site has too few servers.
+fn get_set_size(roster: &Roster, home_site: Option<SiteId>) -> usize {
+    home_site.map_or(ACCEPTOR_COUNT, |site| count_site_hosts(roster, site).clamp(REPLICA_COUNT, ACCEPTOR_COUNT))
+}
+
+/// Counts the hosts of the servers at `site` that may become acceptors.
+pub(crate) fn count_site_hosts(roster: &Roster, site: SiteId) -> usize {
+    BTreeSet::from_iter(iterate_candidates(roster).filter(|server| server.site == site).map(|server| &server.host))
+        .len()
+}
+
+fn select_servers(
+    roster: &Roster,
+    shard: ShardId,
+    home_site: Option<SiteId>,
+    is_eligible: impl Fn(PeerId) -> bool,
+) -> Vec<PeerId> {
     let mut candidates: Vec<(&Peer, u64)> = iterate_candidates(roster)
         .filter(|server| is_eligible(server.id))
         .map(|server| (server, compute_rendezvous_weight(&shard, &server.id)))
         .collect();
     let mut selected: Vec<&Peer> = Vec::new();
-    while selected.len() < ACCEPTOR_COUNT {
+    let set_size = get_set_size(roster, home_site);
+    while selected.len() < set_size {
         let best_index = (0..candidates.len()).min_by_key(|&index| {
             let (server, weight) = candidates[index];
             let site = roster.get_site(server);
             let host_count = selected.iter().filter(|other| other.host == server.host).count();
             let site_count = selected.iter().filter(|other| other.site == server.site).count();
             let link_cost = (site.link, !site.inbound);
-            (host_count, site_count / TOLERATED_FAILURE_COUNT, link_cost, site_count, Reverse(weight))
+            let is_remote = home_site.is_some_and(|site| site != server.site);
+            (is_remote, host_count, site_count / TOLERATED_FAILURE_COUNT, link_cost, site_count, Reverse(weight))
         });
         let Some(index) = best_index else { break };
         selected.push(candidates.swap_remove(index).0);

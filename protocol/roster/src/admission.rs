@@ -71,12 +71,17 @@ fn check_roster_acceptor(roster: &Roster, writer: PeerId) -> Result<(), RosterEr
     Ok(())
 }
 
-/// A set may lose only draining acceptors without a replacement, so no server can make itself a quorum.
+/// A set may lose only draining acceptors without a replacement, or those away from its home. So no server
+/// can make itself a quorum.
 fn check_set_size(roster: &Roster, shard: ShardId, set: &AcceptorSet) -> Result<(), RosterError> {
     let current = roster.get_shard(shard).map_or(&[][..], |row| &row.get_acceptor_set().acceptors);
     let is_staying = |server: &&PeerId| get_current_peer(roster, **server).is_some_and(|server| !server.is_draining);
     let independent_count = iterate_candidates(roster).take(MIN_INDEPENDENT_COUNT).count().min(current.len());
-    let (count, minimum) = (set.acceptors.len(), current.iter().filter(is_staying).count().max(independent_count));
+    let is_at_home = |server: &&PeerId| {
+        roster.get_home_site(shard).is_none_or(|site| roster.get_peer(**server).is_some_and(|peer| peer.site == site))
+    };
+    let staying_count = current.iter().filter(is_staying).filter(is_at_home).count();
+    let (count, minimum) = (set.acceptors.len(), staying_count.max(independent_count));
     require!(count >= minimum, Forbidden, "shard {shard} needs at least {minimum} acceptors, not {count}");
     Ok(())
 }

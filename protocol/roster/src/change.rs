@@ -3,6 +3,7 @@
 pub(crate) mod abridgement;
 pub(crate) mod epochs;
 pub(crate) mod recovery;
+pub(crate) mod volumes;
 
 use bytes::Bytes;
 use meshdrive_core::capacities::Capacities;
@@ -18,6 +19,7 @@ use serde::{Deserialize, Serialize};
 use self::abridgement::decode_abridged_change;
 use self::epochs::apply_epoch_plan;
 use self::recovery::Recovery;
+use self::volumes::VolumeChange;
 use crate::error::RosterError;
 use crate::keys::{Grant, Rotation};
 use crate::removal::Removal;
@@ -86,6 +88,8 @@ pub enum RosterChange {
     SetCapacities(Vec<(PeerId, u64)>),
     /// Seals the last checkpoint of a scope, and advances its horizon. Roster acceptors and admins only.
     Checkpoint(Scope),
+    /// Changes the volume table. Admins only, but a server may undo a deletion.
+    ChangeVolume(VolumeChange),
 }
 
 /// A new peer with its grant of the newest drive key.
@@ -164,6 +168,7 @@ impl RosterChange {
             Self::Recover(recovery) => recovery.apply_to(roster),
             Self::BeginEpoch(plan) => apply_epoch_plan(roster, plan),
             Self::Checkpoint(scope) => roster.checkpoints.entry(*scope).or_default().add_checkpoint(version),
+            Self::ChangeVolume(change) => change.apply_to(roster),
             Self::ChangeTickets { .. } => {}
             &Self::ChangeDrive { retention_seconds, repair_delay_seconds } => {
                 (roster.retention_seconds, roster.repair_delay_seconds) = (retention_seconds, repair_delay_seconds);

@@ -20,8 +20,12 @@ mod store;
 pub mod testing;
 mod ticket;
 
-pub use acceptors::{ACCEPTOR_COUNT, has_enough_acceptors, list_served_shards, select_acceptors};
+pub use acceptors::{
+    ACCEPTOR_COUNT, get_acceptor_count, has_enough_acceptors, list_served_shards, select_acceptors,
+    select_home_acceptors,
+};
 pub use change::recovery::{Recovery, keeps_quorum};
+pub use change::volumes::{VolumeChange, check_home_site};
 pub use change::{Enrolment, RosterChange};
 pub use error::RosterError;
 pub use genesis::{Genesis, create_genesis};

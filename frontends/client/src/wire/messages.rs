@@ -257,6 +257,13 @@ pub struct TicketList {
     pub tickets: Vec<meshdrive_core::interface::TicketInfo>,
 }
 
+/// The volumes that are not deleted.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct VolumeList {
+    /// In the order of their creation.
+    pub volumes: Vec<meshdrive_core::interface::VolumeInfo>,
+}
+
 /// The version to purge.
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]

@@ -3,6 +3,8 @@
 //! A shard is *current* while that is the newest epoch in the roster. Otherwise its heads may be undone, so this peer
 //! neither passes them on nor builds on them, and it takes no other heads until it has entered the newest epoch.
 
+use std::sync::Arc;
+
 use meshdrive_core::certificate::CertifiedRecord;
 use meshdrive_core::environment::{Environment, Table, WriteBatch, wait_until};
 use meshdrive_core::epoch::EpochId;
@@ -12,7 +14,7 @@ use meshdrive_roster::RosterStore;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use crate::heads::{HeadError, HeadStore};
+use crate::heads::{HeadError, HeadStore, ShardTable};
 
 /// Maps a shard to its [`StateEpoch`]. The row with the empty key counts the discarded roster branches that they reflect.
 const STATE_EPOCHS: Table = Table(25);
@@ -34,22 +36,20 @@ pub(super) struct StateEpoch {
 }
 
 /// Loads the state of each file shard.
-pub(super) fn load_state_epochs(environment: &Environment, roster: &RosterStore) -> Vec<Mutex<StateEpoch>> {
-    let (database, branch_count) = (&environment.database, roster.count_discarded_branches());
-    let has_left_branch = database.get_value(STATE_EPOCHS, &[]).unwrap_or(0) != branch_count;
-    let mut batch = WriteBatch::default();
-    let load_state = |(shard, _): (ShardId, _)| {
-        let mut state: StateEpoch = database.get_value(STATE_EPOCHS, &shard.0.to_be_bytes()).unwrap_or_default();
-        state.is_foreign |= has_left_branch;
-        batch.put(STATE_EPOCHS, shard.0.to_be_bytes(), &state);
-        Mutex::new(state)
+pub(super) fn load_state_epochs(environment: &Environment, roster: &Arc<RosterStore>) -> ShardTable<Mutex<StateEpoch>> {
+    let (database, branch_count) = (environment.database.clone(), roster.count_discarded_branches());
+    let read_state = move |shard: ShardId| {
+        database.get_value::<StateEpoch>(STATE_EPOCHS, &shard.0.to_be_bytes()).unwrap_or_default()
     };
-    let states = roster.get_roster().iterate_file_shards().map(load_state).collect();
-    if has_left_branch {
+    if environment.database.get_value(STATE_EPOCHS, &[]).unwrap_or(0) != branch_count {
+        let mut batch = WriteBatch::default();
+        for (shard, _) in roster.get_roster().iterate_file_shards() {
+            batch.put(STATE_EPOCHS, shard.0.to_be_bytes(), &StateEpoch { is_foreign: true, ..read_state(shard) });
+        }
         batch.put(STATE_EPOCHS, [], &branch_count);
-        database.write(batch);
+        environment.database.write(batch);
     }
-    states
+    ShardTable::new(roster.clone(), move |shard| Mutex::new(read_state(shard)))
 }
 
 /// A server's statement that the heads in its reply are in the history of their shards' newest epochs.
@@ -72,12 +72,12 @@ impl Voucher {
 
 impl HeadStore {
     pub(super) fn get_state(&self, shard: ShardId) -> StateEpoch {
-        self.state_epochs.get(usize::from(shard.0)).map(|state| *state.lock()).unwrap_or_default()
+        self.state_epochs.get(shard).map(|state| *state.lock()).unwrap_or_default()
     }
 
     /// Changes the state of `shard`, and adds its row to `batch`. The caller holds the shard's lock.
     pub(super) fn update_state(&self, shard: ShardId, batch: &mut WriteBatch, update: impl FnOnce(&mut StateEpoch)) {
-        let mut state = self.state_epochs[usize::from(shard.0)].lock();
+        let mut state = self.state_epochs[shard].lock();
         update(&mut state);
         batch.put(STATE_EPOCHS, shard.0.to_be_bytes(), &*state);
     }
@@ -128,7 +128,7 @@ impl HeadStore {
 
     async fn wait_for_state(&self, shard: ShardId, condition: fn(&Self, ShardId) -> bool) {
         if !condition(self, shard) {
-            self.state_epochs[usize::from(shard.0)].lock().is_awaited = true;
+            self.state_epochs[shard].lock().is_awaited = true;
             self.epoch_changes.notify(usize::MAX);
             wait_until(&self.epoch_changes, || condition(self, shard).then_some(())).await;
         }
@@ -146,7 +146,7 @@ impl HeadStore {
         let state = StateEpoch { id: epoch, has_replaced_heads, ..StateEpoch::default() };
         batch.put(STATE_EPOCHS, shard.0.to_be_bytes(), &state);
         self.environment.database.write(batch);
-        *self.state_epochs[usize::from(shard.0)].lock() = state;
+        *self.state_epochs[shard].lock() = state;
         self.epoch_changes.notify(usize::MAX);
         Ok(())
     }

@@ -8,6 +8,7 @@ mod epochs;
 mod index;
 mod provenance;
 mod reconciliation;
+mod shard_table;
 mod store;
 mod undone;
 
@@ -22,6 +23,7 @@ pub use self::epochs::Voucher;
 pub use self::index::Fingerprint;
 pub(crate) use self::provenance::list_active_acceptors;
 pub(crate) use self::reconciliation::{Pull, PullMode};
+pub(crate) use self::shard_table::ShardTable;
 pub use self::store::{ChangeObserver, HeadChange, HeadObserver, HeadStore, HeadWriter, MAX_BATCH_BYTES, WriteHook};
 pub(crate) use self::undone::UnverifiedHead;
 pub use self::undone::{UndoHook, UndoObserver, UndoneHead};

@@ -22,7 +22,7 @@ use crate::heads::index::{Fingerprint, HeadId, LogRange, STORED_INDEX};
 use crate::heads::provenance::is_credible;
 use crate::heads::reconciliation::FETCH_WINDOW_LENGTH;
 use crate::heads::undone::RewindHook;
-use crate::heads::{HeadError, UndoHook, UndoObserver, Voucher};
+use crate::heads::{HeadError, ShardTable, UndoHook, UndoObserver, Voucher};
 
 /// Maps a file key to its head.
 pub(super) const FILE_HEADS: Table = Table(20);
@@ -77,13 +77,13 @@ pub struct HeadStore {
     pub(crate) environment: Environment,
     pub(crate) roster: Arc<RosterStore>,
     /// The fingerprint of each shard. Its lock also serializes the shard's updates.
-    pub(crate) shard_fingerprints: Vec<DiskMutex<Fingerprint>>,
+    pub(crate) shard_fingerprints: ShardTable<DiskMutex<Fingerprint>>,
     observers: RwLock<Arc<[Arc<HeadObserver>]>>,
     change_observers: RwLock<Vec<ChangeObserver>>,
     write_hooks: RwLock<Vec<WriteHook>>,
     writer: RwLock<Option<HeadWriter>>,
     /// The epoch of each shard's heads. It changes only under the shard's lock.
-    pub(super) state_epochs: Vec<Mutex<StateEpoch>>,
+    pub(super) state_epochs: ShardTable<Mutex<StateEpoch>>,
     /// Held while services are adding their undo hooks.
     pub(super) startup_lock: Arc<AsyncMutex<()>>,
     pub(super) rewind_hook: RwLock<Option<RewindHook>>,
@@ -99,12 +99,12 @@ pub struct HeadStore {
 impl HeadStore {
     /// Opens the stored heads and serves other peers' pulls.
     pub fn start(environment: Environment, roster: Arc<RosterStore>) -> Arc<Self> {
-        let load_fingerprint = |(shard, _)| {
-            let children = STORED_INDEX.read_child_fingerprints(&*environment.database, LogRange::from_shard(shard));
+        let database = environment.database.clone();
+        let load_fingerprint = move |shard| {
+            let children = STORED_INDEX.read_child_fingerprints(&*database, LogRange::from_shard(shard));
             DiskMutex::new(children.into_iter().sum())
         };
-        let current_roster = roster.get_roster();
-        let shard_fingerprints = current_roster.iterate_file_shards().map(load_fingerprint).collect();
+        let shard_fingerprints = ShardTable::new(roster.clone(), load_fingerprint);
         let store = Arc::new(Self {
             fetch_window: Semaphore::new(FETCH_WINDOW_LENGTH),
             change_queue: ChangeQueue::load(&*environment.database),
@@ -176,12 +176,12 @@ impl HeadStore {
 
     /// Returns the fingerprint of the heads of `shard`.
     pub fn get_shard_fingerprint(&self, shard: ShardId) -> Fingerprint {
-        self.shard_fingerprints.get(usize::from(shard.0)).map(|fingerprint| *fingerprint.lock()).unwrap_or_default()
+        self.shard_fingerprints.get(shard).map(|fingerprint| *fingerprint.lock()).unwrap_or_default()
     }
 
     /// Returns the fingerprint of all heads.
     pub fn get_fingerprint(&self) -> Fingerprint {
-        self.shard_fingerprints.iter().map(|fingerprint| *fingerprint.lock()).sum()
+        self.roster.get_roster().iterate_file_shards().map(|(shard, _)| self.get_shard_fingerprint(shard)).sum()
     }
 
     /// Verifies and stores `record` unless its slot is known, and returns whether it is the new head. It refuses a
@@ -205,8 +205,12 @@ impl HeadStore {
         source: PeerId,
         voucher: Option<&Voucher>,
     ) -> Result<bool, HeadError> {
+        // An earlier roster may lack the volume, and so the shard.
+        if record.roster_version > self.roster.get_roster().version {
+            self.roster.fetch_version(record.roster_version, source, ROSTER_TIMEOUT).await?;
+        }
         let shard = self.roster.get_roster().get_log_shard(record.log);
-        if usize::from(shard.0) >= self.shard_fingerprints.len() {
+        if self.shard_fingerprints.get(shard).is_none() || shard == ShardId::ROSTER {
             return Err(HeadError::UnsupportedLog(record.log));
         }
         if self.is_current(shard) && record.slot <= self.get_slot(record.log) {
@@ -258,7 +262,11 @@ impl HeadStore {
     ) -> Result<bool, HeadError> {
         let (log, roster) = (record.log, self.roster.get_roster());
         let shard = roster.get_log_shard(log);
-        let lock = self.shard_fingerprints.get(usize::from(shard.0)).ok_or(HeadError::UnsupportedLog(log))?;
+        let lock = self
+            .shard_fingerprints
+            .get(shard)
+            .filter(|_| shard != ShardId::ROSTER)
+            .ok_or(HeadError::UnsupportedLog(log))?;
         let mut fingerprint = lock.lock();
         // The roster is read under the lock, so the heads that the next epoch merges cannot change any more.
         self.is_current_in(shard, epoch).then_some(()).ok_or(HeadError::OtherEpoch(shard))?;
@@ -279,7 +287,7 @@ impl HeadStore {
     /// Deletes a laptop's head of `log` together with `batch`, unless it may be undone. Returns whether it did.
     pub fn evict_head(&self, log: LogId, batch: WriteBatch) -> bool {
         let shard = self.roster.get_roster().get_log_shard(log);
-        let mut fingerprint = self.shard_fingerprints[usize::from(shard.0)].lock();
+        let mut fingerprint = self.shard_fingerprints[shard].lock();
         let Some(old_head) = self.get_head(log).filter(|_| self.is_verified(shard)) else { return false };
         let ids = (self.get_head_id(log), HeadId::default());
         let write = HeadWrite { log, old_head: Some(&old_head), previous_head: None, head: None, ids };
@@ -352,7 +360,7 @@ impl HeadStore {
     ///
     /// It sees every head whose write hook has already run.
     pub fn list_shard(&self, shard: ShardId, after: Option<LogId>, limit: usize) -> Vec<Arc<CertifiedRecord>> {
-        drop(self.shard_fingerprints.get(usize::from(shard.0)).map(DiskMutex::lock));
+        drop(self.shard_fingerprints.get(shard).map(DiskMutex::lock));
         let slots = STORED_INDEX.list_slots(&*self.environment.database, LogRange::from_shard(shard), after, limit);
         slots.into_iter().filter_map(|(log, _)| self.get_head(log)).collect()
     }

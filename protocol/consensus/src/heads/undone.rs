@@ -99,7 +99,7 @@ impl HeadStore {
         shard: ShardId,
         epoch: EpochId,
     ) -> Result<MutexGuard<'_, Fingerprint>, HeadError> {
-        let guard = self.shard_fingerprints[usize::from(shard.0)].lock();
+        let guard = self.shard_fingerprints[shard].lock();
         let is_pending = self.roster.get_roster().epochs.get_newest_id(shard) == epoch && !self.is_current(shard);
         is_pending.then_some(guard).ok_or(HeadError::OtherEpoch(shard))
     }
@@ -210,7 +210,7 @@ impl HeadStore {
         epoch: EpochId,
         verdicts: impl IntoIterator<Item = (&'a UnverifiedHead, bool)>,
     ) -> Result<(), HeadError> {
-        let (_guard, database) = (self.shard_fingerprints[usize::from(shard.0)].lock(), &self.environment.database);
+        let (_guard, database) = (self.shard_fingerprints[shard].lock(), &self.environment.database);
         self.is_current_in(shard, epoch).then_some(()).ok_or(HeadError::OtherEpoch(shard))?;
         for (old, is_kept) in verdicts {
             let (mut batch, head) = (WriteBatch::default(), self.get_head(old.record.log));

@@ -1,10 +1,10 @@
 //! Presents the roster log as an audit trail.
 
 use meshdrive_core::certificate::CertifiedRecord;
-use meshdrive_core::ids::{MemberId, PeerId, RosterVersion, SiteId};
+use meshdrive_core::ids::{MemberId, PeerId, RosterVersion, SiteId, VolumeId};
 use meshdrive_core::interface::{AuditEvent, AuditPage, DriveError, DriveResult, PageRequest, format_period};
 use meshdrive_core::roster::Roster;
-use meshdrive_roster::{JoinRequest, Removal, RosterChange, derive_name_key};
+use meshdrive_roster::{JoinRequest, Removal, RosterChange, VolumeChange, derive_name_key};
 
 use crate::membership::open_tickets::format_ticket_id;
 use crate::membership::service::Membership;
@@ -49,6 +49,7 @@ fn describe_change(roster: &Roster, change: &RosterChange) -> Option<(&'static s
     let get_member = |member: &MemberId| &roster.members[member.0 as usize].name;
     let get_peer = |peer: &PeerId| &roster.peers[peer.0 as usize].name[..];
     let get_site = |site: &SiteId| &roster.sites[usize::from(site.0)].name;
+    let get_volume = |volume: &VolumeId| &roster.volumes.list_rows()[usize::from(volume.0)].name;
     let format_removal = |Removal { members, peers }: &Removal| {
         let members = members.iter().map(|member| format!("member {}", get_member(member)));
         Vec::from_iter(members.chain(peers.iter().map(|peer| format!("peer {}", get_peer(peer))))).join(", ")
@@ -97,6 +98,15 @@ fn describe_change(roster: &Roster, change: &RosterChange) -> Option<(&'static s
         RosterChange::Purge(file_key, _, version) => {
             ("purge", format!("version {version} of the file with ID {file_key}"))
         }
+        RosterChange::ChangeVolume(VolumeChange::Create { name, home, .. }) => {
+            let home = home.as_ref().map(|(site, _)| format!(", home {}", get_site(site))).unwrap_or_default();
+            ("create_volume", format!("{name}{home}"))
+        }
+        RosterChange::ChangeVolume(VolumeChange::MoveHome(volume, site)) => {
+            ("set_volume", format!("{}, home {}", get_volume(volume), get_site(site)))
+        }
+        RosterChange::ChangeVolume(VolumeChange::Delete(volume)) => ("delete_volume", get_volume(volume).clone()),
+        RosterChange::ChangeVolume(VolumeChange::Undelete(volume)) => ("undelete_volume", get_volume(volume).clone()),
         RosterChange::EnableFeatures(level) => ("enable_features", format!("level {level}")),
         RosterChange::BeginEpoch(_)
         | RosterChange::Checkpoint(_)

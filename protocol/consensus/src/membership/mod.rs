@@ -27,6 +27,7 @@ mod silent_attesters;
 mod site_names;
 mod ticket;
 mod undone_changes;
+mod volumes;
 mod wall_clock;
 
 pub use self::boot_history::{BootHistories, Instability};
@@ -34,3 +35,4 @@ pub use self::joining::{EnrolRequest, RecordsRequest};
 pub use self::reporting::{create_problem, format_list, format_peer_names};
 pub use self::service::{Membership, ReplicaReporter};
 pub use self::ticket::{Contact, Ticket, TicketError};
+pub use self::volumes::describe_volume;

@@ -3,10 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use meshdrive_core::content::REPLICA_COUNT;
 use meshdrive_core::environment::{Environment, MonotonicTime};
 use meshdrive_core::ids::{BootId, PeerId, ShardId};
 use meshdrive_core::roster::{AcceptorSet, FAST_QUORUM_SIZE, Roster, Shard};
-use meshdrive_roster::{ACCEPTOR_COUNT, select_acceptors};
+use meshdrive_roster::{get_acceptor_count, select_acceptors, select_home_acceptors};
 
 use crate::membership::boot_history::BootHistories;
 use crate::membership::renewals::{RENEWAL_DELAY, RenewalLimiter, is_renewable};
@@ -104,7 +105,9 @@ impl HealthTracker {
         let (silent_servers, surveyed_shards) = Default::default();
         let health = ServerHealth { servers, stable_servers, renewable_servers, silent_servers, surveyed_shards };
         let mut acceptors: BTreeSet<PeerId> = BTreeSet::new();
-        acceptors.extend(roster.iterate_shards().flat_map(|(_, shard)| &shard.get_acceptor_set().acceptors));
+        // Any number of homes may be cut off.
+        let shards = roster.iterate_shards().filter(|&(id, _)| roster.get_shard_volume(id).is_none());
+        acceptors.extend(shards.flat_map(|(_, shard)| &shard.get_acceptor_set().acceptors));
         acceptors.retain(|&acceptor| !is_lost(acceptor));
         if acceptors.iter().filter(|&&acceptor| health.is_live(acceptor)).count() * 2 <= acceptors.len() {
             self.observations.clear();
@@ -179,7 +182,7 @@ impl ServerHealth {
         let (mut plan, mut renewals) = (Vec::new(), Vec::new());
         for (id, shard) in idle_shards {
             match self.plan_shard(roster, id, shard) {
-                Some(set) => plan.push((!self.is_degraded(roster, shard), id, set)),
+                Some(set) => plan.push((!self.is_degraded(roster, id, shard), id, set)),
                 // The roster log has no fast commits.
                 None if id == ShardId::ROSTER || self.surveyed_shards.contains(&id) => {}
                 None => renewals.extend(self.plan_renewal(roster, id, shard).map(|set| (id, set))),
@@ -227,16 +230,20 @@ impl ServerHealth {
         !is_draining(roster, server) && self.get_health(server) != Health::Absent
     }
 
-    /// Returns whether the staying acceptors of `shard` are on too few hosts.
-    fn is_degraded(&self, roster: &Roster, shard: &Shard) -> bool {
-        let staying = shard.get_acceptor_set().acceptors.iter().filter(|&&server| self.is_staying(roster, server));
+    /// Returns whether the staying acceptors of `shard` are on too few hosts. Only those at its home count, if it has one.
+    fn is_degraded(&self, roster: &Roster, id: ShardId, shard: &Shard) -> bool {
+        let staying = shard.get_acceptor_set().acceptors.iter().filter(|&&server| {
+            self.is_staying(roster, server) && (roster.get_home_site(id).is_none() || is_at_home(roster, id, server))
+        });
         let hosts: BTreeSet<_> = staying.filter_map(|&server| Some(&roster.get_peer(server)?.host)).collect();
-        hosts.len() < ACCEPTOR_COUNT
+        hosts.len() < get_acceptor_count(roster, id)
     }
 
     fn plan_shard(&self, roster: &Roster, id: ShardId, shard: &Shard) -> Option<AcceptorSet> {
-        let (current, is_degraded) = (&shard.get_acceptor_set().acceptors, self.is_degraded(roster, shard));
+        let (current, is_degraded) = (&shard.get_acceptor_set().acceptors, self.is_degraded(roster, id, shard));
         let is_eligible = |server: PeerId| match self.get_health(server) {
+            // A remote replacement would stop the home's cold start in an outage.
+            _ if is_at_home(roster, id, server) && current.contains(&server) => true,
             Health::Stable(_) => true,
             // A server that was replaced gets the shard back only once it is stable, so one that flaps moves nothing.
             Health::Live(_) => {
@@ -250,12 +257,24 @@ impl ServerHealth {
         let mut acceptors = select_acceptors(roster, id, is_eligible);
         // An absent acceptor that nobody can replace stays, since it may return.
         let irreplaceable = current.iter().filter(|&&server| !is_eligible(server) && !is_draining(roster, server));
-        acceptors.extend(irreplaceable.take(ACCEPTOR_COUNT - acceptors.len()));
+        let set_size = get_acceptor_count(roster, id);
+        acceptors.extend(irreplaceable.take(set_size - acceptors.len()));
         acceptors.sort();
         // A draining acceptor waits for a replacement that is briefly unreachable, rather than leave a smaller set.
         let staying_count = || self.servers.keys().filter(|&&server| self.is_staying(roster, server)).count();
-        if acceptors == *current || (acceptors.len() < current.len() && acceptors.len() < staying_count()) {
+        if acceptors == *current || (acceptors.len() < current.len().min(set_size) && acceptors.len() < staying_count())
+        {
             return None;
+        }
+        // Neither does a server of the site that is down now bring in a remote one.
+        let count_local = |servers: &[PeerId]| servers.iter().filter(|&&server| is_at_home(roster, id, server)).count();
+        if let Some(site) = roster.get_home_site(id)
+            && count_local(&acceptors) < count_local(&select_home_acceptors(roster, id, site))
+        {
+            acceptors.retain(|&server| is_at_home(roster, id, server));
+            if acceptors == *current || acceptors.len() < REPLICA_COUNT.max(count_local(current)) {
+                return None;
+            }
         }
         // An unreachable acceptor would need a catch-up in the new generation, so an optional move waits for it.
         if !is_degraded && !acceptors.iter().all(|&server| self.is_live(server)) {
@@ -263,6 +282,10 @@ impl ServerHealth {
         }
         Some(self.name_boot_ids(acceptors)).filter(|acceptor_set| self.has_quorum(acceptor_set))
     }
+}
+
+fn is_at_home(roster: &Roster, shard: ShardId, server: PeerId) -> bool {
+    roster.get_peer(server).is_some_and(|server| Some(server.site) == roster.get_home_site(shard))
 }
 
 fn is_draining(roster: &Roster, server: PeerId) -> bool {

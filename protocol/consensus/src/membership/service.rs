@@ -185,7 +185,7 @@ pub(crate) fn convert_roster_error(error: RosterError) -> DriveError {
     }
 }
 
-fn convert_consensus_error(error: ConsensusError) -> DriveError {
+pub(crate) fn convert_consensus_error(error: ConsensusError) -> DriveError {
     match error {
         ConsensusError::Forbidden(detail) => DriveError::Forbidden(detail),
         ConsensusError::NoSpace => DriveError::NoSpace(error.to_string()),

@@ -7,9 +7,9 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::interface::{
-    AuditPage, DirectoryPage, DriveError, DriveResult, DriveSettings, PageRequest, PinAction, PurgeReport,
+    AuditPage, DirectoryPage, DriveError, DriveResult, DriveSettings, NewVolume, PageRequest, PinAction, PurgeReport,
     RelayAddress, RelayReport, ServerPins, SettingsChange, SiteConnectivity, SyncStatus, TicketInfo, UndoneList,
-    VolumeStatus, WriteOptions,
+    VolumeInfo, VolumeSettings, VolumeStatus, WriteOptions,
 };
 use crate::path::DrivePath;
 pub use crate::roster::{LinkClass, PeerKind, Role};
@@ -63,6 +63,19 @@ pub trait Administration: Send + Sync {
     async fn get_settings(&self) -> DriveResult<DriveSettings>;
     /// Changes the settings of the drive, a site or a peer.
     async fn change_settings(&self, change: SettingsChange, options: ChangeOptions) -> DriveResult<()>;
+    /// Returns the volumes that are not deleted.
+    async fn list_volumes(&self) -> DriveResult<Vec<VolumeInfo>>;
+    /// Creates a volume. Repeating the call finishes an interrupted one.
+    async fn create_volume(&self, request: NewVolume, timeout: Duration) -> DriveResult<VolumeInfo>;
+    /// Begins to move the home of the volume `name`.
+    async fn change_volume(
+        &self,
+        name: &str,
+        settings: VolumeSettings,
+        options: ChangeOptions,
+    ) -> DriveResult<VolumeInfo>;
+    /// Deletes the empty volume `name`, whose name stays reserved.
+    async fn delete_volume(&self, name: &str, timeout: Duration) -> DriveResult<()>;
     /// Returns the tickets with which peers can still join.
     async fn list_tickets(&self, timeout: Duration) -> DriveResult<Vec<TicketInfo>>;
     /// Ends the ticket `id`.

@@ -13,6 +13,7 @@ mod syncs;
 mod trees;
 mod undone;
 mod version_ids;
+mod volume_changes;
 mod volumes;
 
 pub use self::administration::*;
@@ -26,4 +27,5 @@ pub use self::syncs::*;
 pub use self::trees::*;
 pub use self::undone::*;
 pub use self::version_ids::*;
+pub use self::volume_changes::*;
 pub use self::volumes::*;

@@ -9,6 +9,7 @@ use meshdrive_core::signing::Signer;
 use crate::acceptors::{are_distinct, check_acceptor_set, check_boot_ids, iterate_candidates, list_served_shards};
 use crate::change::RosterChange;
 use crate::change::epochs::check_epoch_plan;
+use crate::change::volumes::VolumeChange;
 use crate::error::{RosterError, require};
 use crate::keys::Rotation;
 use crate::names::find_member;
@@ -44,6 +45,12 @@ pub(crate) fn check_change(
             check_grants(roster, &recovery.removal, &recovery.rotation)
         }
         RosterChange::ChangeTickets { .. } | RosterChange::Purge(..) => check_remaining_admin(state, writer),
+        RosterChange::ChangeVolume(change) => {
+            if !(matches!(change, VolumeChange::Undelete(_)) && is_server(roster, writer)) {
+                check_remaining_admin(state, writer)?;
+            }
+            change.validate(roster)
+        }
         RosterChange::ChangeDrive { repair_delay_seconds, .. } => {
             require!(*repair_delay_seconds > 0, Invalid, "repair_delay must be at least 1 second");
             check_remaining_admin(state, writer)

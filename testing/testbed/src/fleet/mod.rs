@@ -1,5 +1,6 @@
 //! Provisions a drive and runs each of its peers as a process on this machine.
 
+mod homes;
 mod peer;
 mod process_group;
 mod spec;
@@ -12,6 +13,7 @@ use std::process::Command;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
+pub use homes::HOME;
 use peer::Spawner;
 pub use peer::{Peer, ResourceUsage};
 use process_group::ProcessGroup;

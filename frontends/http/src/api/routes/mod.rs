@@ -16,6 +16,7 @@ mod tree_queries;
 mod tree_requests;
 mod trees;
 mod undone;
+mod volumes;
 mod writes;
 
 use axum::Router;
@@ -81,6 +82,8 @@ pub(crate) fn list_routes() -> Vec<UtoipaMethodRouter<Backend>> {
         routes!(administration::start_drain, administration::cancel_drain),
         routes!(administration::remove_access),
         routes!(settings::get_settings, settings::change_settings),
+        routes!(volumes::list_volumes, volumes::create_volume),
+        routes!(volumes::change_volume, volumes::delete_volume),
         routes!(settings::list_tickets),
         routes!(settings::revoke_ticket),
         routes!(settings::list_audit_events),

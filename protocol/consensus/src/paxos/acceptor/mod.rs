@@ -14,7 +14,6 @@ mod queries;
 mod requests;
 mod votes;
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -27,7 +26,7 @@ use meshdrive_core::ids::{Generation, PeerId, ShardId};
 use meshdrive_core::record::LogId;
 use meshdrive_core::roster::Roster;
 use meshdrive_roster::RosterStore;
-use parking_lot::MutexGuard;
+use parking_lot::{Mutex, MutexGuard};
 
 use self::attestation::{LinkSyncs, ReadyCount};
 use self::closed_slots::ClosedSlots;
@@ -36,6 +35,7 @@ use self::generations::Generations;
 use self::leases::LeaseTimers;
 use self::promises::Promises;
 use self::votes::Votes;
+use crate::heads::ShardTable;
 use crate::paxos::ballots::PromiseBounds;
 use crate::paxos::client::AcceptorClient;
 use crate::paxos::events::EventSender;
@@ -59,7 +59,7 @@ pub struct Acceptor {
     events: EventSender,
     metrics: Metrics,
     /// Every shard of the drive, whether or not this peer is one of its acceptors.
-    shards: BTreeMap<ShardId, AcceptorShard>,
+    shards: ShardTable<AcceptorShard>,
     pub promise_bounds: PromiseBounds,
     pub lease_timers: LeaseTimers,
     pub link_syncs: LinkSyncs,
@@ -104,18 +104,20 @@ impl Acceptor {
         let promise_bounds = PromiseBounds::load(&environment);
         let branch_count = roster.count_discarded_branches();
         generations::prepare_stored_state(&*environment.database, branch_count);
-        let mut votes = votes::load_votes(&environment, &roster.get_roster());
-        let create_shard = |(shard, _)| {
+        let votes = Mutex::new(votes::load_votes(&environment, &roster.get_roster()));
+        let may_be_first_start = roster.has_initial_genesis() && branch_count == 0;
+        let counters = [ShardId(0), ShardId::ROSTER].map(|shard| promise_bounds.get_bound(shard).get_counter());
+        let create_shard = move |shard: ShardId| {
             let state = DiskMutex::new(ShardState {
-                generations: Generations::new(shard, roster.has_initial_genesis() && branch_count == 0),
-                promises: Promises::new(promise_bounds.get_bound(shard).get_counter()),
+                generations: Generations::new(shard, may_be_first_start),
+                promises: Promises::new(counters[usize::from(shard == ShardId::ROSTER)]),
                 closed_slots: ClosedSlots::default(),
-                votes: votes.remove(&shard).unwrap_or_default(),
+                votes: votes.lock().remove(&shard).unwrap_or_default(),
             });
             let (generation_changes, head_changes, is_learning) = Default::default();
-            (shard, AcceptorShard { state, generation_changes, head_changes, is_learning })
+            AcceptorShard { state, generation_changes, head_changes, is_learning }
         };
-        let shards = roster.get_roster().iterate_shards().map(create_shard).collect();
+        let shards = ShardTable::new(roster.clone(), create_shard);
         let lease_timers = LeaseTimers::default();
         let acceptor = Arc::new(Self {
             link_syncs: LinkSyncs::new(&roster.get_roster()),
@@ -140,7 +142,7 @@ impl Acceptor {
 
     /// Returns the state of `shard`, which must be in the roster.
     pub fn get_shard(&self, shard: ShardId) -> &AcceptorShard {
-        &self.shards[&shard]
+        &self.shards[shard]
     }
 
     /// Locks `shard`, and brings its generations up to date with the returned roster.

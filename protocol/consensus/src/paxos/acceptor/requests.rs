@@ -61,7 +61,7 @@ impl Acceptor {
         });
         environment.serve(self, |this, sender, Abandon { log, ballot }| async move {
             let roster = this.roster.get_roster();
-            if let Some(shard) = this.shards.get(&roster.get_log_shard(log))
+            if let Some(shard) = this.shards.get(roster.get_log_shard(log))
                 && check_proposer_role(&roster, sender, log).is_ok()
             {
                 shard.state.lock().promises.abandon_ballot(log, ballot, this.environment.get_time());

@@ -1,0 +1,108 @@
+//! The roster changes that create, move and delete volumes.
+
+use meshdrive_core::content::REPLICA_COUNT;
+use meshdrive_core::ids::{DirectoryId, FileKey, NameHash, ShardId, SiteId, VolumeId};
+use meshdrive_core::path::DrivePath;
+use meshdrive_core::roster::{AcceptorSet, Roster, Shard};
+use meshdrive_core::volumes::{Home, MAX_HOME_COUNT, MAX_VOLUME_COUNT, Volume};
+use serde::{Deserialize, Serialize};
+
+use crate::acceptors::{check_acceptor_set, count_site_hosts};
+use crate::error::{RosterError, require};
+use crate::names::validate_name;
+
+/// A change of the volume table. The encoding is stored and hashed, so new variants go at the end.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum VolumeChange {
+    /// Adds a row, and a shard if the volume has a home.
+    Create {
+        /// See [`Volume::name`].
+        name: String,
+        /// The hash of `name` in the drive's root directory.
+        name_hash: NameHash,
+        /// The site of the home, and its first acceptors.
+        home: Option<(SiteId, AcceptorSet)>,
+    },
+    /// Names another site for a home. Its shard follows by an ordinary handover.
+    MoveHome(VolumeId, SiteId),
+    /// Hides a volume.
+    Delete(VolumeId),
+    /// Shows a deleted volume again, because a save has raced its deletion.
+    Undelete(VolumeId),
+}
+
+/// Checks that `site` has enough servers for a home.
+pub fn check_home_site(roster: &Roster, site: SiteId) -> Result<(), RosterError> {
+    let row = roster.sites.get(usize::from(site.0));
+    let name = &row.ok_or_else(|| RosterError::Invalid(format!("site {site} does not exist")))?.name;
+    let host_count = count_site_hosts(roster, site);
+    require!(
+        host_count >= REPLICA_COUNT,
+        Invalid,
+        "a home needs servers on {REPLICA_COUNT} hosts at its site, and site {name:?} has {host_count} that are not \
+         draining. Enrol more always-on machines there: `meshdrive invite MEMBER --kind server`, then `meshdrive join`"
+    );
+    Ok(())
+}
+
+impl VolumeChange {
+    pub(crate) fn validate(&self, roster: &Roster) -> Result<(), RosterError> {
+        let get_volume =
+            |id| roster.get_volume(id).ok_or_else(|| RosterError::Invalid(format!("volume {id} does not exist")));
+        match self {
+            Self::Create { name, name_hash, home } => {
+                validate_name("the volume's name", name)?;
+                let path = DrivePath::ROOT.join(name).map_err(|error| RosterError::Invalid(error.to_string()))?;
+                let root = FileKey { directory: DirectoryId::ROOT, name_hash: *name_hash };
+                let is_new = roster.find_path_volume(&path).or(roster.find_volume_by_root(root)).is_none();
+                require!(is_new, Invalid, "the name {name:?} belongs to a volume");
+                let has_room = roster.volumes.list_rows().len() < MAX_VOLUME_COUNT
+                    && (home.is_none() || roster.shards.len() - roster.count_hash_shards() < MAX_HOME_COUNT);
+                require!(
+                    has_room,
+                    Invalid,
+                    "a drive has at most {MAX_VOLUME_COUNT} volumes and {MAX_HOME_COUNT} homes, deleted ones included"
+                );
+                let Some((site, set)) = home else { return Ok(()) };
+                check_home_site(roster, *site)?;
+                check_acceptor_set(roster, set)
+            }
+            &Self::MoveHome(id, site) => {
+                let Volume { name, home, .. } = get_volume(id)?;
+                require!(
+                    home.is_some(),
+                    Invalid,
+                    "volume {name:?} was created without a home, and cannot get one. Create another volume with \
+                     --home, and move the files there with `meshdrive mv`"
+                );
+                check_home_site(roster, site)
+            }
+            &Self::Delete(id) | &Self::Undelete(id) => get_volume(id).map(drop),
+        }
+    }
+
+    pub(crate) fn apply_to(&self, roster: &mut Roster) {
+        match self {
+            Self::Create { name, name_hash, home } => {
+                let home = home.as_ref().map(|(site, set)| {
+                    // Like the shards of a new drive, it begins with a founder, whose empty disk is no sign of a loss.
+                    let founder = set.boot_ids.first().map_or(set.acceptors[0], |&(server, _)| server);
+                    let founding_set = AcceptorSet { acceptors: vec![founder], boot_ids: Vec::new() };
+                    roster.shards.push(Shard { generations: vec![founding_set, set.clone()], complete_generation: 0 });
+                    Home { site: *site, shard: ShardId(roster.shards.len() as u16 - 1) }
+                });
+                roster.volumes.add_row(Volume {
+                    id: VolumeId(roster.volumes.list_rows().len() as u16),
+                    name: name.clone(),
+                    root: FileKey { directory: DirectoryId::ROOT, name_hash: *name_hash },
+                    home,
+                    created_at: roster.version,
+                    is_deleted: false,
+                });
+            }
+            &Self::MoveHome(id, site) => roster.volumes.get_row_mut(id).home.iter_mut().for_each(|it| it.site = site),
+            &Self::Delete(id) => roster.volumes.get_row_mut(id).is_deleted = true,
+            &Self::Undelete(id) => roster.volumes.get_row_mut(id).is_deleted = false,
+        }
+    }
+}
