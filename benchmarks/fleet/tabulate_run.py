@@ -25,6 +25,10 @@ def print_header(title: str) -> None:
     print(f"\n| {title} | Count | 50% | 90% | 99% | Last |\n{'| --- ' * 6}|")
 
 
+def is_conflict(trial: Row) -> bool:
+    return trial["outcome"].get("Err", {}).get("problem", {}).get("code") in ("stale_version", "precondition_required")
+
+
 def add_phases(trial: Row) -> Row:
     """Adds each phase's milliseconds, which are infinite after a failure."""
     saved = (trial["save_end"] - trial["scheduled_start"]) / 1e3 if "Ok" in trial["outcome"] else None
@@ -37,7 +41,7 @@ def explain_delay(trial: Row, trials: list[Row]) -> str:
     if "Ok" not in trial["outcome"]:
         return "failed"
     overlaps = any(
-        other is not trial
+        other["scheduled_start"] != trial["scheduled_start"]
         and other["outcome"].get("Ok", {}).get("path") == trial["outcome"]["Ok"]["path"]
         and other["scheduled_start"] < trial["save_end"]
         and trial["scheduled_start"] < other["save_end"]
@@ -48,7 +52,7 @@ def explain_delay(trial: Row, trials: list[Row]) -> str:
 
 
 def print_requests(trials: list[Row], max_size: int) -> None:
-    timed = [add_phases(trial) for trial in trials if trial["reads"] and "stale_" not in str(trial["outcome"].get("Err"))]
+    timed = [add_phases(trial) for trial in trials if trial["reads"] and not is_conflict(trial)]
     selected = sorted((trial for trial in timed if trial["size"] <= max_size), key=lambda trial: trial["total"])
     print_header("Phase, ms")
     for phase in (*PHASES, "total"):
