@@ -7,7 +7,7 @@ use meshdrive_core::liveness::Liveness;
 use prometheus_client::encoding::text;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
-use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 
@@ -56,6 +56,7 @@ impl Node {
     pub(crate) fn encode_metrics(&self) -> String {
         let (roster, disk) = (self.roster.get_roster(), self.store.get_health());
         let unreachable_count = roster.iterate_servers().filter(|server| !self.liveness.is_live(server.id)).count();
+        let own_server_site = roster.iterate_servers().find(|it| it.id == self.directory.peer_id).map(|it| it.site);
         let mut gauges = Registry::with_prefix("meshdrive");
         let rows = [
             ("ready", "1 if this peer can read and save", self.check_readiness(&roster).0.into()),
@@ -68,6 +69,16 @@ impl Node {
         for (name, help, value) in rows.into_iter().chain(deficit) {
             gauges.register(name, help, ConstGauge::new(i64::try_from(value).unwrap_or(i64::MAX)));
         }
+        let [single_site_bytes, single_site_ages]: [Family<[(&str, String); 1], Gauge>; 2] = Default::default();
+        for (volume, report) in self.repair.list_own_home_reports() {
+            let volume = roster.get_volume(volume).filter(|it| it.home.map(|home| home.site) == own_server_site);
+            let Some(labels) = volume.map(|volume| [("volume", volume.name.clone())]) else { continue };
+            single_site_bytes.get_or_create(&labels).set(i64::try_from(report.single_site_bytes).unwrap_or(i64::MAX));
+            single_site_ages.get_or_create(&labels).set(report.oldest_single_site_age.as_secs() as i64);
+        }
+        let help = "This server's part of a home's bytes that exist only at its site";
+        gauges.register("single_site_bytes", help, single_site_bytes);
+        gauges.register("oldest_single_site_seconds", "Age of the oldest save among those bytes", single_site_ages);
         let mut output = String::new();
         text::encode_registry(&mut output, &gauges)
             .and_then(|()| text::encode(&mut output, &self.metrics))

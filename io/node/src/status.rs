@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::OptionFuture;
+use meshdrive_blocks::repair::ReplicaSurvey;
 use meshdrive_consensus::membership::{create_problem, format_peer_names};
 use meshdrive_core::content::REPLICA_COUNT;
 use meshdrive_core::ids::{PeerId, SiteId};
@@ -73,8 +74,8 @@ impl Node {
         // Clients poll the status while a whole drive starts, which would overload the server that has the totals.
         let totals = OptionFuture::from(self.check_catch_up().is_none().then(|| self.usage.get_totals()));
         // These wait for other servers, so they precede the local checks.
-        let ((replica_problems, full_peers), totals, ()) =
-            tokio::join!(self.repair.survey_problems(), totals, self.membership.poll_restarted_acceptors());
+        let (ReplicaSurvey { problems: replica_problems, full_peers, .. }, totals, ()) =
+            tokio::join!(self.repair.survey_replicas(), totals, self.membership.poll_restarted_acceptors());
         let undone_saves = self.resaver.describe_problem().await;
         self.membership.poll_undone_changes();
         let roster = self.roster.get_roster();

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use serde::Serialize;
 
-use crate::ids::{ObjectId, PeerId, SiteId, compute_rendezvous_weight};
+use crate::ids::{FileKey, ObjectId, PeerId, SiteId, compute_rendezvous_weight};
 use crate::roster::{LinkClass, Peer, PeerKind, Roster, Shard, Site};
 
 /// The longest round-trip time inside a site. It is also assumed there until one is measured.
@@ -163,6 +163,11 @@ impl Topology {
     /// Returns whether `peer` is at this peer's site.
     pub fn is_local(&self, peer: PeerId) -> bool {
         self.roster.get_peer(peer).is_some_and(|peer| Some(peer.site) == self.local_site)
+    }
+
+    /// Returns the site of the home that contains `file_key`.
+    pub fn get_home_site(&self, file_key: FileKey) -> Option<SiteId> {
+        self.roster.get_home_site(self.roster.get_directory_shard(file_key.directory))
     }
 
     /// Returns whether `peer` is at a well-connected site.

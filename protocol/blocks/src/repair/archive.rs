@@ -38,7 +38,7 @@ const AUDIT_CURSOR_KEY: [u8; 1] = [1];
 pub(crate) const MIN_ARCHIVED_REFERENCE_COUNT: usize = 64;
 
 const GROUP_ID_BYTES: usize = 16;
-/// The hash of the holders.
+/// The hash of the holders and of the volume.
 type GroupId = [u8; GROUP_ID_BYTES];
 
 #[derive(Serialize, Deserialize)]
@@ -115,7 +115,8 @@ impl Repair {
             holders.push((Holder { boot_id, ..holder }, checkpoints.get_number(holder.boot_id)?));
         }
         holders.sort_by_cached_key(|(holder, _)| holder.peer);
-        let id = truncate_hash(hash_value("archive group", &Vec::from_iter(holders.iter().map(|(holder, _)| holder))));
+        let group_holders = Vec::from_iter(holders.iter().map(|(holder, _)| holder));
+        let id = truncate_hash(hash_value("archive group", &(group_holders, file_key.directory.get_volume_id())));
         let mut group =
             database.get_value(GROUPS, &id).unwrap_or(Group { id, holders: holders.clone(), member_count: 0 });
         group.holders.iter_mut().zip(holders).for_each(|((_, stored), (_, number))| *stored = number.max(*stored));
@@ -147,6 +148,11 @@ impl Repair {
         let checkpoints = self.fetch_checkpoints(boot_ids).await;
         let mut under_replicated_count = 0;
         for group in groups {
+            let first_member = database.scan_prefix::<Member>(MEMBERS, &group.id, None, 1).pop();
+            let file_key = first_member.map(|(_, member)| member.file_key);
+            let Some(file_key) = file_key.filter(|&file_key| has_loss || view.is_maintained(file_key)) else {
+                continue;
+            };
             let update_holder = |&(holder, number): &(Holder, u64)| match checkpoints.get(&holder.peer) {
                 _ if holder.boot_id == UNCONFIRMED => Some(self.build_own_holder(holder.stripes)),
                 Some(reply) => (reply.get_number(holder.boot_id) >= Some(number))
@@ -158,7 +164,7 @@ impl Repair {
                 !has_loss
                     && !view.has_draining_holder(holders)
                     && !view.lacks_replicas(holders, ServerView::is_expected)
-                    && !view.lacks_sites(holders)
+                    && !view.lacks_sites(file_key, holders)
             });
             let expiry_start = self.retention_states.get_uptime().saturating_sub(self.get_retention());
             let is_due = |member: &Member| holders.is_none() || member.idle_since <= expiry_start;

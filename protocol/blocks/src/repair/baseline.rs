@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use meshdrive_core::content::Holder;
-use meshdrive_core::ids::{BootId, FileKey, PeerId};
+use meshdrive_core::ids::{BootId, FileKey, PeerId, VolumeId};
 use serde::{Deserialize, Serialize};
 
 use crate::repair::Repair;
@@ -32,6 +32,14 @@ impl FileSet {
         } else if !self.has_overflowed {
             self.file_keys.insert(file_key);
         }
+    }
+
+    pub fn has_overflowed(&self) -> bool {
+        self.has_overflowed
+    }
+
+    pub fn list_files(&self) -> Vec<FileKey> {
+        self.file_keys.iter().copied().collect()
     }
 }
 
@@ -56,6 +64,8 @@ pub(crate) struct Baseline {
     /// The view under which it judged every replica reference.
     view: Arc<ServerView>,
     servers: BTreeMap<PeerId, CountedServer>,
+    /// The volumes of which this server has replica references. A change of another home needs no full pass.
+    volumes: BTreeSet<VolumeId>,
     /// The files that it left unsettled, and those that have had a new head or hold since it began.
     pub changed_files: FileSet,
 }
@@ -77,8 +87,12 @@ impl Baseline {
         }
     }
 
-    pub fn list_changed_files(&self) -> Vec<FileKey> {
-        self.changed_files.file_keys.iter().copied().collect()
+    /// Records that a replica reference of `file_key` was judged under `view`, or left alone because of it.
+    pub fn add_visited_file(&mut self, file_key: FileKey, view: &ServerView) {
+        self.volumes.extend(file_key.directory.get_volume_id());
+        if !view.is_maintained(file_key) && self.view.is_maintained(file_key) {
+            self.changed_files.insert(file_key);
+        }
     }
 
     /// Returns a lower bound of the settled holds that have too few reachable replicas under `view`, which is 0 only if
@@ -88,6 +102,8 @@ impl Baseline {
         let is_comparable = !self.changed_files.has_overflowed
             && (view.draining.is_empty() && self.view.draining.is_empty() && !view.is_retired())
             && (self.view.has_several_sites || !view.has_several_sites)
+            && (self.view.has_majority() == view.has_majority())
+            && self.volumes.iter().all(|volume| self.view.homes.get(volume) == view.homes.get(volume))
             && view.target_replica_count == self.view.target_replica_count;
         let (mut absent_count, mut deficit_count) = (0, 0);
         for (server, counted) in &self.servers {

@@ -73,6 +73,7 @@ impl Repair {
             let Some(repair) = observer.upgrade() else { return };
             repair.retention_states.invalidate_loaded_states();
             repair.retention_states.delete_file_states(head.file_key, batch);
+            repair.delete_undone_versions(head.file_key, batch);
             let (database, prefix) = (&repair.environment.database, head.file_key.to_bytes().to_vec());
             let summaries = database.iterate_prefix::<Vec<Fingerprint>>(BLOCK_SUMMARIES, prefix);
             summaries.for_each(|(key, _)| batch.delete(BLOCK_SUMMARIES, key));

@@ -3,7 +3,7 @@
 //! Either stays valid until the holder crashes or changes its disk, and only for the versions that it covers. A holder
 //! that loses an object in that time asks all others again, restores the count, and reports the deficit until then.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -116,15 +116,19 @@ impl Repair {
     }
 
     /// Asks all other live servers about the trees with a stripe that no known holder can supply. Repair may have
-    /// copied it while this server was down.
+    /// copied it while this server was down. For a tree that seems to be only at its home, it asks the off-site server.
     pub(crate) async fn search_unknown_holders(&self, references: &mut [EvaluatedReference], view: &ServerView) {
         let mut indexes_by_server = BTreeMap::<PeerId, Vec<usize>>::new();
-        for (index, EvaluatedReference { state, .. }) in references.iter().enumerate() {
+        for (index, evaluated @ EvaluatedReference { reference, state, .. }) in references.iter().enumerate() {
             let is_known = |server: &PeerId| state.holders.iter().any(|holder| holder.peer == *server);
             if view.find_source_stripes(&state.holders) != StripeSet::ALL {
                 for server in view.iterate_live_servers().filter(|server| !is_known(server)) {
                     indexes_by_server.entry(server).or_default().push(index);
                 }
+            } else if view.lacks_off_site_copy(evaluated, &state.holders)
+                && let Some(server) = self.block_service.find_off_site_server(reference.file_key, &BTreeSet::new())
+            {
+                indexes_by_server.entry(server).or_default().push(index);
             }
         }
         indexes_by_server.remove(&self.environment.peer_id);

@@ -5,6 +5,7 @@
 //! keeps a report (`replica_reports`). The old versions of a file with many then go to the `archive`, which later
 //! passes check as a whole. Between the regular passes, a `baseline` limits the work to the files that have changed.
 //! `surplus` releases the copies beyond the replicas, and `rebalancing` moves shares to emptier servers.
+//! `off_site_copies` sends the content of a home to another site, which remembers its `off_site_versions`.
 
 mod adoption;
 mod archive;
@@ -17,10 +18,14 @@ mod deltas;
 mod disk_problems;
 mod expiry;
 mod history_search;
+mod home_reports;
 mod laptop_reports;
 mod lost_files;
 mod missing_shares;
 mod object_search;
+mod off_site_copies;
+mod off_site_queue;
+mod off_site_versions;
 mod passes;
 mod problems;
 mod rebalancing;
@@ -50,7 +55,9 @@ use meshdrive_roster::RosterStore;
 use meshdrive_store::ChunkStore;
 use parking_lot::Mutex;
 
+pub use self::home_reports::HomeReport;
 pub use self::object_search::FoundTrees;
+pub use self::problems::ReplicaSurvey;
 use crate::transfer::BlockService;
 
 /// The longest wait without progress in one step of background work. A later pass repeats a step that fails.
@@ -87,6 +94,7 @@ pub struct Repair {
     /// Those on the disk of each server's last known boot.
     final_checkpoints: Mutex<BTreeMap<PeerId, checkpoints::Checkpoints>>,
     surplus_queue: Mutex<surplus::SurplusQueue>,
+    off_site_copies: off_site_copies::OffSiteCopies,
 }
 
 impl Repair {
@@ -125,6 +133,7 @@ impl Repair {
             baseline: DiskMutex::default(),
             final_checkpoints: Mutex::default(),
             surplus_queue: Mutex::default(),
+            off_site_copies: Default::default(),
         });
         if repair.is_server() {
             repair.initialize_known_disks();
@@ -141,6 +150,7 @@ impl Repair {
             repair.environment.serve(&repair, Self::handle_search_request);
             repair.environment.serve(&repair, Self::handle_keep_request);
             repair.environment.serve(&repair, Self::handle_retained_bytes_request);
+            repair.environment.serve(&repair, Self::handle_versions_request);
             repair.serve_replica_reports();
             repair.serve_laptop_reports();
             let observer = Arc::downgrade(&repair);
@@ -151,6 +161,7 @@ impl Repair {
             repair.block_service.set_reference_observer(Box::new(move |file_key| {
                 let Some(repair) = observer.upgrade() else { return };
                 repair.reported_files.lock().insert(file_key);
+                repair.report_home_file(file_key);
                 repair.surplus_queue.lock().add_file(file_key, surplus::Reason::Written, repair.environment.get_time());
             }));
             let stop_state = repair.take_stop_state();
@@ -164,6 +175,8 @@ impl Repair {
             repair.environment.spawn(repair.clone().rebalance_continuously());
             repair.environment.spawn(repair.clone().watch_lost_files());
             repair.environment.spawn(repair.clone().watch_missing_shares());
+            repair.environment.spawn(repair.clone().send_off_site_copies());
+            repair.environment.spawn(repair.clone().store_off_site_versions());
         } else {
             repair.environment.spawn(repair.clone().send_laptop_reports());
         }

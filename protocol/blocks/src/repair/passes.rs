@@ -8,6 +8,7 @@ use std::time::Duration;
 use futures::{FutureExt, StreamExt, stream};
 use meshdrive_core::certificate::CertifiedRecord;
 use meshdrive_core::content::{Content, Holder, StripeSet, count_replicas};
+use meshdrive_core::environment::WriteBatch;
 use meshdrive_core::ids::FileKey;
 use meshdrive_core::record::LogId;
 use parking_lot::Mutex;
@@ -16,7 +17,7 @@ use crate::repair::baseline::Baseline;
 use crate::repair::history_search::HistoryIndexes;
 use crate::repair::replica_reports::{CompletedPass, PassReport};
 use crate::repair::retention_states::{EvaluatedReference, UNCONFIRMED};
-use crate::repair::server_view::ServerView;
+use crate::repair::server_view::{HomeView, ServerView};
 use crate::repair::surplus::{Reason, add_move_target};
 use crate::repair::{PAGE_LENGTH, Repair};
 use crate::transfer::ReplicaReference;
@@ -91,6 +92,7 @@ impl Repair {
     pub(crate) fn observe_head(self: &Arc<Self>, head: &CertifiedRecord) {
         let (LogId::File(file_key), view) = (head.log, self.views.lock().last_view.clone()) else { return };
         self.reported_files.lock().insert(file_key);
+        self.report_home_file(file_key);
         if let Some(content) = head.entry.iter().flat_map(|entry| &entry.content).find(|content| content.has_delta()) {
             self.complete_own_share(file_key, content);
         }
@@ -131,7 +133,7 @@ impl Repair {
             self.collect_changed_files();
             let is_repetition = last_view.as_ref() == Some(&view);
             let is_due = start_time >= next_pass_time || late_save_count != last_late_save_count;
-            if !view.has_majority() {
+            if !view.has_majority() && !view.homes.values().any(HomeView::is_maintained) {
                 continue;
             } else if is_repetition && (!is_due || start_time < pause_end_time) {
                 self.evaluate_grown_file(&view).await;
@@ -191,7 +193,7 @@ impl Repair {
         // They include the replica references that have just left the archive.
         self.collect_changed_files();
         let settled_deficit_count = self.baseline.lock().as_ref()?.count_deficits(view)?;
-        let changed_files = self.baseline.lock().as_ref()?.list_changed_files();
+        let changed_files = self.baseline.lock().as_ref()?.changed_files.list_files();
         let page_count = self.process_files(changed_files, pass).await;
         if self.store.get_health().is_nearly_full() {
             self.sweep_objects().await;
@@ -283,11 +285,19 @@ impl Repair {
         page_count
     }
 
-    async fn process_page(&self, page: Vec<ReplicaReference>, is_audited: bool, pass: &Pass) {
+    async fn process_page(&self, mut page: Vec<ReplicaReference>, is_audited: bool, pass: &Pass) {
+        // A pass can take hours, so each page is judged by the servers' current state.
+        let (view, page_length) = (&*self.build_view(), page.len());
+        if let Some(mut baseline) = pass.baseline.as_ref().map(Mutex::lock) {
+            page.iter().for_each(|reference| baseline.add_visited_file(reference.file_key, view));
+        }
+        page.retain(|reference| view.is_maintained(reference.file_key));
+        if view.draining.contains(&self.environment.peer_id) {
+            // Only the logs of those files show which of their trees and receipts are needed.
+            pass.report.lock().draining_count += (page_length - page.len()) as u64;
+        }
         let mut references: Vec<_> =
             page.into_iter().map(|reference| self.retention_states.load_retention_state(reference)).collect();
-        // A pass can take hours, so each page is judged by the servers' current state.
-        let view = &*self.build_view();
         if view.is_retired() {
             // The first evaluation sets the receipt horizons, and the second closes them.
             self.evaluate_page(&mut references, view, pass).await;
@@ -304,7 +314,7 @@ impl Repair {
         }
         let reference_count = references.len();
         self.replica_reports.visited_reference_count.fetch_add(reference_count as u64, Ordering::Relaxed);
-        let mut retained = self.release_references(references, pass).await;
+        let mut retained = self.release_references(references, view, pass).await;
         self.record_progress(reference_count - retained.len());
         let is_audited =
             |evaluated: &EvaluatedReference| view.is_retired() || is_audited && !self.expires_soon(evaluated);
@@ -320,6 +330,9 @@ impl Repair {
             if !self.release_delta(evaluated, view).await {
                 self.retention_states.store_retention_state(evaluated);
                 self.count_deficits(evaluated, view, &mut pass.report.lock());
+                if self.has_off_site_work(evaluated, view) {
+                    self.report_home_file(evaluated.reference.file_key);
+                }
                 if let Some(baseline) = &pass.baseline {
                     let (file_key, holders) = (evaluated.reference.file_key, &evaluated.state.holders);
                     match unevaluated_count == 0 && self.is_stable(evaluated, view) {
@@ -345,7 +358,10 @@ impl Repair {
             && evaluated.intended_holders.is_none()
             && self.is_local_copy_complete(evaluated)
             && !view.has_draining_holder(holders)
-            && view.is_replicated(holders)
+            && view.is_replicated(evaluated, holders)
+            // A later pass has the version sent once another site is reachable.
+            && !(evaluated.is_newest
+                && view.get_home(evaluated.reference.file_key).is_some_and(|home| view.is_single_site(home, holders)))
     }
 
     /// Returns whether other holders may have released the tree already, because they saw it superseded earlier.
@@ -373,7 +389,12 @@ impl Repair {
     }
 
     /// Releases the replica references that are no longer needed, and returns those of retained versions.
-    async fn release_references(&self, references: Vec<EvaluatedReference>, pass: &Pass) -> Vec<EvaluatedReference> {
+    async fn release_references(
+        &self,
+        references: Vec<EvaluatedReference>,
+        view: &ServerView,
+        pass: &Pass,
+    ) -> Vec<EvaluatedReference> {
         let mut retained = Vec::new();
         for mut evaluated in references {
             if evaluated.state.version != evaluated.stored_version
@@ -382,8 +403,15 @@ impl Repair {
                 // A record may name servers that have released their copies too, and count this one.
                 evaluated.state.holders.iter_mut().for_each(|holder| holder.boot_id = UNCONFIRMED);
             }
-            if evaluated.is_releasable {
-                self.release_reference(&evaluated.reference).await;
+            let is_needed = evaluated.is_releasable && self.is_needed_off_site(&evaluated, view).await;
+            if evaluated.is_releasable && !is_needed {
+                let mut batch = WriteBatch::default();
+                if self.release_reference(&evaluated.reference).await
+                    && view.get_home(evaluated.reference.file_key).is_some()
+                {
+                    self.delete_off_site_versions(evaluated.reference.file_key, evaluated.state.version, &mut batch);
+                    self.environment.database.write(batch);
+                }
             } else if evaluated.state.version > 0 && !self.is_expired(&evaluated) {
                 retained.push(evaluated);
             } else {
@@ -406,10 +434,15 @@ impl Repair {
     }
 
     fn count_deficits(&self, evaluated: &EvaluatedReference, view: &ServerView, report: &mut PassReport) {
-        let holders = &evaluated.state.holders;
-        let lacks_replicas = view.lacks_replicas(holders, ServerView::is_confirmed);
-        let has_deficit = !view.is_replicated(holders);
-        report.under_replicated_count += u64::from(has_deficit && !evaluated.state.has_expired_elsewhere(view));
+        let (file_key, holders) = (evaluated.reference.file_key, &evaluated.state.holders);
+        let has_deficit = view.has_deficit(file_key, holders) && !evaluated.state.has_expired_elsewhere(view);
+        report.under_replicated_count += u64::from(has_deficit);
+        let home = view.get_home(file_key);
+        if let Some(volume) = file_key.directory.get_volume_id().filter(|_| home.is_some() && has_deficit) {
+            *report.incomplete_counts.entry(volume).or_default() += u64::from(view.lacks_sites(file_key, holders));
+        }
+        let lacks_replicas = view.lacks_replicas(holders, ServerView::is_confirmed)
+            || home.is_some_and(|home| !home.is_local) && view.lacks_off_site_copy(evaluated, holders);
         // A tree that is lost already does not hold up a removal.
         let is_source = |holder: &Holder| view.is_expected(holder) || view.get_boot_id(holder.peer).is_some();
         let is_draining = view.has_draining_holder(holders) || view.is_retired() && evaluated.reference.stripes.0 == 0;

@@ -5,22 +5,34 @@ use std::time::Duration;
 
 use meshdrive_consensus::membership::{Instability, create_problem, format_peer_names};
 use meshdrive_core::content::REPLICA_COUNT;
-use meshdrive_core::ids::PeerId;
+use meshdrive_core::ids::{PeerId, VolumeId};
 use meshdrive_core::interface::Problem;
 
 use crate::repair::Repair;
 use crate::repair::disk_problems::list_disk_problems;
+use crate::repair::home_reports::HomeReport;
 use crate::repair::laptop_reports::MAX_CLOCK_OFFSET;
 use crate::repair::replica_reports::Summary;
+
+/// The result of [`Repair::survey_replicas`].
+#[derive(Default)]
+pub struct ReplicaSurvey {
+    /// What `status` says about replicas, unstable servers, clocks and disks.
+    pub problems: Vec<Problem>,
+    /// The peers whose disks have no space for replicas.
+    pub full_peers: Vec<PeerId>,
+    /// The content of each reachable home.
+    pub homes: BTreeMap<VolumeId, HomeReport>,
+}
 
 impl Repair {
     /// Asks all live servers, and returns what `status` says about replicas, unstable servers, clocks and disks.
     pub async fn list_problems(&self) -> Vec<Problem> {
-        self.survey_problems().await.0
+        self.survey_replicas().await.problems
     }
 
-    /// Like [`Self::list_problems`], and also returns the peers whose disks have no space for replicas.
-    pub async fn survey_problems(&self) -> (Vec<Problem>, Vec<PeerId>) {
+    /// Like [`Self::list_problems`], and also returns the figures that `status` shows.
+    pub async fn survey_replicas(&self) -> ReplicaSurvey {
         let summary = self.fetch_summary().await;
         let mut problems = Vec::from_iter(summary.as_ref().and_then(|summary| self.describe_deficit(summary)));
         problems.extend(summary.as_ref().and_then(describe_lost_files));
@@ -29,11 +41,13 @@ impl Repair {
             let instabilities = [Instability::RestartLoop, Instability::DuplicateIdentity];
             problems.extend(instabilities.into_iter().filter_map(|kind| self.describe_instability(summary, kind)));
             problems.extend(self.describe_wrong_clocks(summary));
+            problems.extend(self.describe_single_site_content(summary));
         }
-        let mut disks = summary.map(|summary| summary.impaired_disks).unwrap_or_default();
+        let Summary { impaired_disks: mut disks, homes, .. } = summary.unwrap_or_default();
         disks.insert(self.environment.peer_id, self.store.get_health());
         problems.extend(list_disk_problems(&self.roster.get_roster(), &disks));
-        (problems, disks.into_iter().filter(|(_, disk)| disk.is_full()).map(|(peer, _)| peer).collect())
+        let full_peers = disks.into_iter().filter(|(_, disk)| disk.is_full()).map(|(peer, _)| peer).collect();
+        ReplicaSurvey { problems, full_peers, homes }
     }
 
     /// Returns how many of this server's trees had too few replicas in its last pass. It is `None` before the first
@@ -52,6 +66,20 @@ impl Repair {
              servers that have free space."
         );
         (count > 0).then(|| create_problem("under_replicated", detail, &remedy))
+    }
+
+    fn describe_single_site_content(&self, summary: &Summary) -> Option<Problem> {
+        let roster = self.roster.get_roster();
+        let overdue_homes =
+            summary.homes.iter().filter(|(_, home)| home.oldest_single_site_age > roster.get_repair_delay());
+        let descriptions = Vec::from_iter(overdue_homes.filter_map(|(&volume, home)| {
+            let (name, age) = (&roster.get_volume(volume)?.name, home.oldest_single_site_age.as_secs());
+            Some(format!("{name} ({} bytes, the oldest for {age} s)", home.single_site_bytes))
+        }));
+        let detail = format!("these homes have content that exists only at their sites: {}", descriptions.join(", "));
+        let remedy =
+            "Restore the site's uplink, or wait until it has carried the content. The loss of the site would lose it.";
+        (!descriptions.is_empty()).then(|| create_problem("single_site_content", detail, remedy))
     }
 
     fn describe_pending_count(&self, summary: Option<&Summary>) -> Option<Problem> {

@@ -188,6 +188,8 @@ impl Repair {
         let (file_key, roster, own_id) = (references[0].file_key, self.roster.get_roster(), self.environment.peer_id);
         // A file that has just changed may change again, or lose a surplus.
         (!self.surplus_queue.lock().contains(file_key)).then_some(())?;
+        // The next version of an off-site copy would cross the home's uplink whole.
+        view.get_home(file_key).is_none_or(|home| home.is_local).then_some(())?;
         // This server would keep most of their bytes.
         let is_shared = self.has_many_versions(file_key, references.len())
             || references.iter().any(|reference| self.holds_destination(reference));
@@ -203,7 +205,7 @@ impl Repair {
         let byte_count = lengths.values().map(|&length| length as f64).sum();
         // Returns whether `target` costs a stripe a site, unless the replicas would then be too few.
         let check_target = |target: PeerId| {
-            references.iter().try_fold(false, |loses_site, EvaluatedReference { reference, state, .. }| {
+            references.iter().try_fold(false, |loses_site, evaluated @ EvaluatedReference { reference, state, .. }| {
                 let replace_holder = |&holder: &Holder| match holder.peer == own_id {
                     true => Some(Holder { peer: target, boot_id: view.get_boot_id(target)?, ..holder }),
                     false => Some(holder),
@@ -214,7 +216,7 @@ impl Repair {
                     .iter()
                     .filter(|holder| holder.peer != own_id && holder.stripes.0 & reference.stripes.0 != 0);
                 let has_site = others.any(|holder| view.site_ids.get(&holder.peer) == view.site_ids.get(&target));
-                view.is_replicated(&holders).then_some(loses_site || has_site)
+                view.is_replicated(evaluated, &holders).then_some(loses_site || has_site)
             })
         };
         let key = PlacementKey::from_tree(file_key, first_root);

@@ -14,12 +14,13 @@ use futures::future::{join_all, try_join_all};
 use meshdrive_consensus::membership::{Instability, ReplicaReporter};
 use meshdrive_core::content::REPLICA_COUNT;
 use meshdrive_core::environment::{Method, MonotonicTime, Request};
-use meshdrive_core::ids::{PeerId, RosterVersion};
+use meshdrive_core::ids::{PeerId, RosterVersion, VolumeId};
 use meshdrive_store::DiskHealth;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::repair::Repair;
+use crate::repair::home_reports::HomeReport;
 use crate::repair::laptop_reports::LaptopState;
 use crate::repair::server_view::{ServerView, ServersDigest};
 
@@ -45,6 +46,9 @@ pub(crate) struct PassReport {
     /// [`ServerReport::lost_file_count`].
     #[serde(skip)]
     pub lost_count: u64,
+    /// For each home, the trees with too few replicas at its site. They are sent in [`ServerReport::homes`].
+    #[serde(skip)]
+    pub incomplete_counts: BTreeMap<VolumeId, u64>,
 }
 
 impl PassReport {
@@ -102,6 +106,7 @@ pub(crate) struct ServerReport {
     suspect_laptops: Vec<(PeerId, LaptopState)>,
     wall_time_ns: i64,
     disk: DiskHealth,
+    homes: BTreeMap<VolumeId, HomeReport>,
 }
 
 /// Asks a server to survey all live servers.
@@ -129,6 +134,8 @@ pub(crate) struct Summary {
     /// The laptops that a server has reported, with clock offsets like those above.
     pub suspect_laptops: BTreeMap<PeerId, LaptopState>,
     pub impaired_disks: BTreeMap<PeerId, DiskHealth>,
+    /// The homes with a quorum whose live servers have all answered.
+    pub homes: BTreeMap<VolumeId, HomeReport>,
     /// The surveying server's wall clock when it answered.
     wall_time_ns: i64,
 }
@@ -143,6 +150,7 @@ impl Repair {
         // These are read before the view, which counts the quarantined objects and the adopted replica references.
         let is_verified = !self.store.has_unverified_packs() && !self.store.has_imported_replicas();
         let is_adopting = self.store.has_imported_replicas() || self.has_pending_adoptions();
+        let homes = self.list_own_home_reports();
         let (roster_version, view) = (self.roster.get_roster().version, self.build_view());
         let (last_pass, late_save_count) =
             (self.replica_reports.last_pass.lock(), &self.replica_reports.late_save_count);
@@ -166,6 +174,7 @@ impl Repair {
             roster_version,
             suspect_laptops: self.list_suspect_laptops(),
             disk: self.store.get_health(),
+            homes,
             wall_time_ns: self.environment.runtime.get_wall_time_ns(),
         }
     }
@@ -211,7 +220,7 @@ impl Repair {
             unstable_servers: view.unstable.clone(),
             ..Summary::default()
         };
-        if !self.consensus.recovery.list_catching_up_shards().is_empty() {
+        if view.homes.is_empty() && !self.consensus.recovery.list_catching_up_shards().is_empty() {
             // Clients poll the status while a whole drive starts, and no report could make it clean.
             summary.pending_servers.insert(self.environment.peer_id);
             return summary;
@@ -222,7 +231,20 @@ impl Repair {
         };
         let servers: Vec<PeerId> = view.iterate_live_servers().collect();
         summary.pending_servers.extend(&servers);
+        let empty_report = HomeReport { incomplete_version_count: Some(0), ..HomeReport::default() };
+        summary.homes.extend(view.homes.iter().filter(|(_, home)| home.has_quorum).map(|(&id, _)| (id, empty_report)));
         for (server, reply) in join_all(servers.into_iter().map(fetch_report)).await {
+            summary.homes.retain(|volume, total| {
+                let report = reply.as_ref().map(|(_, report)| report);
+                let mut home = report.and_then(|report| report.homes.get(volume)).copied();
+                if let Some(home) =
+                    home.as_mut().filter(|_| report.is_some_and(|it| it.servers_digest != summary.servers_digest))
+                {
+                    home.incomplete_version_count = None;
+                }
+                *total = total.merge(home.unwrap_or_default());
+                home.is_some() || !view.homes[volume].servers.contains(&server)
+            });
             let Some((clock_offset, report)) = reply else { continue };
             let PassReport { under_replicated_count, draining_count, unevaluated_count, .. } = report.last_pass;
             summary.clock_offsets.insert(server, clock_offset);

@@ -10,9 +10,9 @@ use futures::TryFutureExt;
 use futures::future::join_all;
 use meshdrive_consensus::paxos::ConsensusError;
 use meshdrive_core::content::{Holder, StripeSet, TreeRoot};
+use meshdrive_core::entry::Entry;
 use meshdrive_core::environment::{Method, Request};
 use meshdrive_core::ids::{FileKey, PeerId, Version};
-use meshdrive_core::record::LogId;
 use serde::{Deserialize, Serialize};
 
 use crate::repair::retention_states::{EvaluatedReference, UNCONFIRMED};
@@ -42,6 +42,10 @@ impl Request for CopyRequest {
     type Reply = Result<Holder, String>;
 }
 
+fn names_tree(entry: &Entry, root: TreeRoot) -> bool {
+    entry.content.as_ref().is_some_and(|content| content.root == root)
+}
+
 impl Repair {
     /// Fetches what is missing of this server's own copy. Then it has copies made until each stripe is on enough hosts
     /// and sites, or no server is left to ask.
@@ -56,10 +60,12 @@ impl Repair {
         }
         let source_stripes = view.find_source_stripes(&evaluated.state.holders);
         let mut excluded: BTreeSet<PeerId> = view.unstable.keys().copied().collect();
+        let is_in_home = view.get_home(evaluated.reference.file_key).is_some();
         loop {
             let additions = self.plan_copies(evaluated, view, source_stripes, &excluded);
+            let old_holders = evaluated.state.holders.clone();
             let refusers = self.request_copies(evaluated, &additions).await;
-            if refusers.is_empty() {
+            if refusers.is_empty() && (!is_in_home || evaluated.state.holders == old_holders) {
                 break;
             }
             excluded.extend(refusers);
@@ -72,6 +78,8 @@ impl Repair {
     }
 
     /// Returns the servers outside `excluded` that must copy some of `stripes`, each with its whole new share.
+    ///
+    /// A stripe enters a home's site once, and the next call has the other servers there copy it on the LAN.
     fn plan_copies(
         &self,
         evaluated: &EvaluatedReference,
@@ -83,14 +91,27 @@ impl Repair {
         // A drain ends for good, so it cannot rest on a holder that may not return.
         let filter = if view.has_draining_holder(holders) { ServerView::is_confirmed } else { ServerView::is_expected };
         let has_enough_hosts = !view.lacks_replicas(holders, filter);
-        if has_enough_hosts && !view.lacks_sites(holders) || !view.has_majority() {
-            return Vec::new();
+        let ReplicaReference { file_key, root, .. } = evaluated.reference;
+        let home = view.get_home(file_key);
+        if has_enough_hosts && !view.lacks_sites(file_key, holders) {
+            // The home's own servers leave that to `off_site_copies`.
+            let is_due = home.is_some_and(|home| !home.is_local)
+                && evaluated.reference.stripes.0 & stripes.0 != 0
+                && view.lacks_off_site_copy(evaluated, holders);
+            let peer = is_due.then(|| self.block_service.find_off_site_server(file_key, excluded)).flatten();
+            return Vec::from_iter(peer.map(|peer| Assignment { peer, stripes }));
         }
         let confirmed = Placement::from_holders(holders.iter().filter(|holder| view.is_confirmed(holder)));
-        let ReplicaReference { file_key, root, .. } = evaluated.reference;
         let planned = self.block_service.plan_repair(file_key, root, confirmed.clone(), excluded);
+        let is_at_home = |peer| home.is_some_and(|home| home.servers.contains(&peer));
+        let home_holders = Vec::from_iter(holders.iter().copied().filter(|holder| is_at_home(holder.peer)));
+        let (present_stripes, mut entering_stripes) = (view.find_source_stripes(&home_holders).0, 0);
         let select_addition = |Assignment { peer, stripes: planned_stripes }| {
-            let (old_stripes, share) = (confirmed.get_stripes(peer).0, planned_stripes.0 & stripes.0);
+            let (old_stripes, mut share) = (confirmed.get_stripes(peer).0, planned_stripes.0 & stripes.0);
+            if is_at_home(peer) {
+                share &= !entering_stripes;
+                entering_stripes |= share & !present_stripes;
+            }
             (share & !old_stripes != 0).then_some(Assignment { peer, stripes: StripeSet(share | old_stripes) })
         };
         planned.assignments.into_iter().filter_map(select_addition).collect()
@@ -144,10 +165,12 @@ impl Repair {
         request: CopyRequest,
     ) -> Result<Holder, String> {
         let CopyRequest { file_key, root, stripes, version, ref holders, idle_duration } = request;
-        let is_named = self.is_named_by_version(file_key, root, version).await;
-        if !is_named.map_err(|error| format!("cannot read version {version}: {error}"))? {
-            return Err(format!("version {version} does not name tree {}", root.id));
-        }
+        let describe_error = |error| format!("cannot read version {version}: {error}");
+        let entry = self.read_entry(file_key, Some(version)).await.map_err(describe_error)?;
+        let entry = entry.filter(|entry| names_tree(entry, root));
+        let entry = entry.ok_or_else(|| format!("version {version} does not name tree {}", root.id))?;
+        // The copy's sync covers it.
+        self.store_off_site_version(file_key, entry).await.map_err(describe_error)?;
         let update_retention_state = |is_new_reference: bool, own_holder: Option<Holder>| {
             let reference = self.block_service.get_reference(file_key, root).unwrap_or(ReplicaReference {
                 file_key,
@@ -197,11 +220,6 @@ impl Repair {
         root: TreeRoot,
         version: Version,
     ) -> Result<bool, ConsensusError> {
-        let head = self.heads.get_head(LogId::File(file_key));
-        let entry = match head.as_ref().and_then(|head| head.entry.as_ref()).filter(|entry| entry.version == version) {
-            Some(entry) => Some(entry.clone()),
-            None => self.consensus.reader.read_versions(file_key, version..=version, STEP_TIMEOUT).await?.pop(),
-        };
-        Ok(entry.and_then(|entry| entry.content).is_some_and(|content| content.root == root))
+        Ok(self.read_entry(file_key, Some(version)).await?.is_some_and(|entry| names_tree(&entry, root)))
     }
 }

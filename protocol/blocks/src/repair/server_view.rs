@@ -7,12 +7,13 @@ use std::time::Duration;
 use meshdrive_consensus::membership::{BootHistories, Instability};
 use meshdrive_core::codec::{hash_value, truncate_hash};
 use meshdrive_core::content::{Holder, REPLICA_COUNT, StripeSet, count_replicas};
-use meshdrive_core::ids::{BootId, PeerId};
+use meshdrive_core::ids::{BootId, FileKey, PeerId, VolumeId};
 use serde::{Deserialize, Serialize};
 
 use crate::repair::Repair;
+use crate::repair::retention_states::EvaluatedReference;
 
-/// A hash of the live servers with their boot IDs, and of the draining servers.
+/// A hash of the live servers with their boot IDs, of the draining servers, and of the servers of each home.
 pub(crate) type ServersDigest = [u8; 16];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -22,6 +23,23 @@ pub(crate) enum Presence {
     Absent,
     /// Unreachable or unstable for longer.
     Overdue,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct HomeView {
+    /// Those of [`ServerView::servers`] that are at the home's site.
+    pub servers: BTreeSet<PeerId>,
+    /// Whether this peer is at that site.
+    pub is_local: bool,
+    /// Whether a quorum of the home's acceptors is live.
+    pub has_quorum: bool,
+}
+
+impl HomeView {
+    /// A home that is cut off repairs its content itself, and the other sites leave their copies of it as they are.
+    pub fn is_maintained(&self) -> bool {
+        self.is_local || self.has_quorum
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,6 +56,7 @@ pub(crate) struct ServerView {
     pub target_replica_count: usize,
     /// Whether live servers at two or more sites can hold replicas.
     pub has_several_sites: bool,
+    pub homes: BTreeMap<VolumeId, HomeView>,
     /// Corrupt objects that the local store has dropped or quarantined.
     pub corrupt_count: u64,
     /// See [`crate::transfer::BlockService::get_final_acquisition_count`].
@@ -58,7 +77,8 @@ impl ServerView {
 
     pub fn hash_servers(&self) -> ServersDigest {
         let servers: Vec<_> = self.iterate_live_servers().map(|server| (server, self.get_boot_id(server))).collect();
-        truncate_hash(hash_value("counted servers", &(servers, &self.draining)))
+        let homes = Vec::from_iter(self.homes.iter().map(|(volume, home)| (volume, &home.servers)));
+        truncate_hash(hash_value("counted servers", &(servers, &self.draining, homes)))
     }
 
     pub fn get_boot_id(&self, server: PeerId) -> Option<BootId> {
@@ -86,21 +106,70 @@ impl ServerView {
 
     /// Returns whether those of `holders` that pass `filter` have some stripe on too few hosts.
     pub fn lacks_replicas(&self, holders: &[Holder], filter: fn(&Self, &Holder) -> bool) -> bool {
-        let hosts = holders.iter().filter(|holder| filter(self, holder));
-        let hosts: Vec<_> = hosts.map(|&holder| Holder { peer: self.host_ids[&holder.peer], ..holder }).collect();
-        count_replicas(&hosts, |_| true) < self.target_replica_count
+        self.count_hosts(holders, |holder| filter(self, holder)) < self.target_replica_count
     }
 
-    /// Returns whether the expected `holders` have some stripe at only one site, although another could take it.
-    pub fn lacks_sites(&self, holders: &[Holder]) -> bool {
+    fn count_hosts(&self, holders: &[Holder], filter: impl Fn(&Holder) -> bool) -> usize {
+        let hosts = holders.iter().filter(|holder| filter(holder));
+        let hosts: Vec<_> = hosts.map(|&holder| Holder { peer: self.host_ids[&holder.peer], ..holder }).collect();
+        count_replicas(&hosts, |_| true)
+    }
+
+    pub fn get_home(&self, file_key: FileKey) -> Option<&HomeView> {
+        self.homes.get(&file_key.directory.get_volume_id()?)
+    }
+
+    /// Returns whether this server repairs and collects the trees of `file_key`.
+    pub fn is_maintained(&self, file_key: FileKey) -> bool {
+        self.get_home(file_key).map_or_else(|| self.has_majority(), HomeView::is_maintained)
+    }
+
+    /// Returns whether the expected `holders` have some stripe at only one site, although another could take it. In a
+    /// home, it returns whether they have it on fewer than 3 hosts of that site, although another could take it.
+    pub fn lacks_sites(&self, file_key: FileKey, holders: &[Holder]) -> bool {
+        if let Some(home) = self.get_home(file_key) {
+            let is_counted = |holder: &Holder| self.is_expected(holder) && home.servers.contains(&holder.peer);
+            let servers =
+                home.servers.iter().map(|&peer| Holder { peer, boot_id: BootId::NULL, stripes: StripeSet::ALL });
+            let host_count = self.count_hosts(&Vec::from_iter(servers), is_counted);
+            return self.count_hosts(holders, is_counted) < host_count.min(REPLICA_COUNT);
+        }
         let sites = holders.iter().filter(|holder| self.is_expected(holder));
         let sites: Vec<_> = sites.map(|&holder| Holder { peer: self.site_ids[&holder.peer], ..holder }).collect();
         self.has_several_sites && count_replicas(&sites, |_| true) < 2
     }
 
-    /// Returns whether the confirmed `holders` are enough. Repair copies until that holds, and no release may end it.
-    pub fn is_replicated(&self, holders: &[Holder]) -> bool {
-        !self.lacks_replicas(holders, Self::is_confirmed) && !self.lacks_sites(holders)
+    /// Returns whether some stripe of `holders` exists only at the site of `home`, although the drive has another.
+    ///
+    /// A draining holder hands its copy over itself, and one that only this site cannot reach still has it.
+    pub fn is_single_site(&self, home: &HomeView, holders: &[Holder]) -> bool {
+        let is_present = |&presence: &Presence| presence != Presence::Overdue || !self.has_majority();
+        let is_off_site = |holder: &Holder| {
+            !home.servers.contains(&holder.peer) && self.servers.get(&holder.peer).is_some_and(is_present)
+        };
+        count_replicas(holders, is_off_site) == 0 && self.servers.len() > home.servers.len()
+    }
+
+    /// Returns whether the tree of `evaluated` needs a holder outside its home that `holders` lack, and a server could take it.
+    ///
+    /// A newest version needs one. An earlier one never leaves the site, but keeps a copy that has left.
+    pub fn lacks_off_site_copy(&self, evaluated: &EvaluatedReference, holders: &[Holder]) -> bool {
+        let Some(home) = self.get_home(evaluated.reference.file_key) else { return false };
+        let is_off_site = |server: &PeerId| !home.servers.contains(server) && !self.draining.contains(server);
+        (evaluated.is_newest || !home.is_local && evaluated.reference.stripes.0 != 0)
+            && count_replicas(holders, |holder| is_off_site(&holder.peer) && self.is_expected(holder)) == 0
+            && self.iterate_live_servers().any(|server| is_off_site(&server))
+    }
+
+    /// Returns whether `holders` lack a copy that the passes make, and that `status` reports.
+    pub fn has_deficit(&self, file_key: FileKey, holders: &[Holder]) -> bool {
+        self.lacks_replicas(holders, Self::is_confirmed) || self.lacks_sites(file_key, holders)
+    }
+
+    /// Returns whether the confirmed `holders` are enough for the tree of `evaluated`. Repair copies until that holds, and no
+    /// release may end it.
+    pub fn is_replicated(&self, evaluated: &EvaluatedReference, holders: &[Holder]) -> bool {
+        !self.has_deficit(evaluated.reference.file_key, holders) && !self.lacks_off_site_copy(evaluated, holders)
     }
 
     /// Returns the stripes that the live ones of `holders` have confirmed, even if they are draining.
@@ -148,6 +217,15 @@ impl Repair {
         }
         view.target_replica_count = usable_hosts.len().clamp(1, REPLICA_COUNT);
         view.has_several_sites = usable_sites.len() > 1;
+        let topology = self.roster.get_topology();
+        for (volume, home) in roster.iterate_volumes().filter_map(|volume| Some((volume.id, volume.home?))) {
+            let servers = topology.get_site_servers(Some(home.site)).iter().copied();
+            let servers = servers.filter(|server| view.servers.contains_key(server)).collect();
+            let mut sets = roster.get_shard(home.shard).into_iter().flat_map(|shard| shard.get_active_sets());
+            let has_quorum = sets.all(|set| set.has_quorum(|server| view.get_boot_id(server).is_some()));
+            view.homes
+                .insert(volume, HomeView { servers, is_local: topology.local_site == Some(home.site), has_quorum });
+        }
         view.corrupt_count = self.store.get_corrupt_count();
         view.final_acquisition_count = self.block_service.get_final_acquisition_count();
         state.last_view = Arc::new(view);

@@ -35,9 +35,6 @@ const MAX_KEEPER_COUNT: usize = 256;
 /// The pause after a sweep for released shares is this many times its duration.
 const SWEEP_PAUSE_FACTOR: u32 = 50;
 
-/// A writer trusts a receipt for 2 s without asking again, and the keepers may include that writer.
-const MIN_RELEASE_DELAY: Duration = Duration::from_secs(3);
-
 /// Why a file is checked for surplus copies.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Reason {
@@ -160,6 +157,7 @@ impl Repair {
     ) -> Option<(BootId, Vec<StripeSet>)> {
         let mut stripes = Vec::new();
         for tree in request.0.into_iter().take(PAGE_LENGTH) {
+            self.block_service.invalidate_receipts(tree.file_key, tree.root);
             if tree.has_usable_receipts {
                 self.block_service.renew_reference(tree.file_key, tree.root);
             }
@@ -200,10 +198,8 @@ impl Repair {
 
     /// Processes the files that are due. It runs between passes, which write the same retention states.
     pub(crate) async fn release_due_surplus(&self) {
-        let surplus_files = self
-            .surplus_queue
-            .lock()
-            .take_due_files(self.environment.get_time(), self.get_repair_delay().max(MIN_RELEASE_DELAY));
+        let surplus_files =
+            self.surplus_queue.lock().take_due_files(self.environment.get_time(), self.get_repair_delay());
         if !surplus_files.is_empty() {
             self.process_files(surplus_files.keys().copied().collect(), &Pass { surplus_files, ..Pass::default() })
                 .await;
@@ -242,6 +238,8 @@ impl Repair {
         let (EvaluatedReference { reference, state, .. }, own_id) = (evaluated, self.environment.peer_id);
         (state.holders.len() > REPLICA_COUNT && reference.stripes.0 != 0).then_some(())?;
         (self.is_stable(evaluated, view) && !self.expires_soon(evaluated)).then_some(())?;
+        // No other holder need have stored the version.
+        (evaluated.is_newest || !self.has_off_site_version(reference.file_key, state.version)).then_some(())?;
         // The acceptors may have the only delta.
         self.block_service.get_delta(reference.file_key, reference.root).is_none().then_some(())?;
         let mut holders = Vec::from_iter(state.holders.iter().copied().filter(|holder| view.is_confirmed(holder)));
@@ -255,7 +253,7 @@ impl Repair {
             keepers.remove_peer(own_id);
         }
         holders.retain(|holder| keepers.get_stripes(holder.peer).0 != 0);
-        (keepers.get_stripes(own_id).0 == 0 && view.is_replicated(&holders)).then_some(keepers)
+        (keepers.get_stripes(own_id).0 == 0 && view.is_replicated(evaluated, &holders)).then_some(keepers)
     }
 
     /// Returns the files to which the newest version of `file_key` may have moved its content.
@@ -322,7 +320,7 @@ impl Repair {
         for ((evaluated, _), mut keepers) in releases.into_iter().zip(confirmations) {
             keepers.iter().for_each(|&keeper| evaluated.state.set_holder(keeper));
             keepers.retain(|keeper| keeper.stripes.0 != 0);
-            if view.is_replicated(&keepers) && self.retention_states.is_current(evaluated) {
+            if view.is_replicated(evaluated, &keepers) && self.retention_states.is_current(evaluated) {
                 // The state precedes the release, so that no crash leaves a monitoring reference with older statements.
                 let holders = std::mem::replace(&mut evaluated.state.holders, keepers);
                 self.retention_states.write_retention_state(evaluated);

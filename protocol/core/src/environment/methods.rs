@@ -133,6 +133,7 @@ declare_methods! {
     621 RENEW_UPLOAD: WritersAndServers,
     630 STORE_DELTA: Writers,
     631 LIST_DELTA: Servers,
+    660 LIST_MISSING_OBJECTS: Servers,
 
     // consensus::membership
     800 ENROL: Guests,
@@ -160,6 +161,7 @@ declare_methods! {
     950 LIST_FINAL_CHECKPOINTS: Servers,
     960 KEEP_REPLICAS: Servers,
     961 GET_RETAINED_BYTES: Servers,
+    970 LIST_OFF_SITE_VERSIONS: Servers,
 
     // drive and node
     1000 FORWARD_APPEND: Writers,

@@ -14,6 +14,16 @@ pub struct VolumeStatus {
     pub site: Option<String>,
     /// Whether this peer can save in it now. For a volume with a home, that is independent of `ready`.
     pub available: bool,
+    /// The bytes of newest versions that exist only at the home's site. Absent while the home is unreachable.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub single_site_bytes: Option<u64>,
+    /// The age of the oldest save among those, or 0. Absent while the home is unreachable.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub oldest_single_site_seconds: Option<u64>,
+    /// A lower bound of the versions that lack copies at the home's site, as after its move. It is 0 only if there are none,
+    /// and absent until the servers have counted them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub incomplete_version_count: Option<u64>,
 }
 
 /// Returns the one of `volumes` whose directory is `path`, or is above it.

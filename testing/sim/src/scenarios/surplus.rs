@@ -1,9 +1,10 @@
 //! The release of surplus copies, and the moves of shares.
 
-use meshdrive_core::content::TreeRoot;
+use meshdrive_core::content::{Content, Holder, StripeSet, TreeRoot};
 use meshdrive_core::ids::FileKey;
 
 use super::*;
+use crate::checker::{Rule, Violation};
 use crate::placements::Schedule;
 
 const SERVER_COUNT: u32 = 8;
@@ -132,4 +133,23 @@ fn holders_that_release_at_once_do_not_count_each_other() {
         schedule.check_copies().unwrap();
     }
     assert_eq!(schedule.list_holders(tree).len(), 3);
+}
+
+#[test]
+fn keeper_trusts_no_earlier_receipt_of_a_released_copy() {
+    let simulation = Simulation::new(1);
+    let (cluster, schedule) = start_schedule(&simulation);
+    let (_, tree @ (file_key, root)) = save_fast_commit(&simulation, &cluster, &schedule);
+    let voters = schedule.list_holders(tree);
+    simulation.run_for(REPAIR_DELAY * 2);
+    let keepers = schedule.list_holders(tree);
+    let peer = voters.into_iter().find(|voter| !keepers.contains(voter)).unwrap();
+    let holder =
+        Holder { peer, boot_id: cluster.get_services(peer).unwrap().environment.boot_id, stripes: StripeSet::ALL };
+    let writer = cluster.get_services(keepers[0]).unwrap();
+    // The receipt was in transit during the release.
+    writer.block_service.record_receipt(file_key, root, &holder, writer.environment.get_time());
+    let content = Content { root, holders: vec![holder] };
+    let is_trusted = simulation.block_on(writer.block_service.verify_receipts(file_key, &content));
+    assert!(!is_trusted, "{:?}", Violation::new(Rule::SavesAreReplicated, format!("the writer counts {holder:?}")));
 }

@@ -71,20 +71,25 @@ impl BlockService {
     ) -> Placement {
         let topology = self.get_topology();
         // A site whose servers have all refused must not prevent a third copy at another.
-        let get_health = |server| match excluded.contains(&server) {
-            true => Health::Down,
-            false => match self.get_holder_health(server, Tolerance::High) {
-                // A target whose link is full of copies answers pings late. Avoiding it would have them made twice.
-                Health::Suspect if !self.has_impaired_disk(server) => Health::Responsive,
-                health => health,
-            },
-        };
+        let get_health = |server| self.get_repair_health(server, excluded);
         let planner = Planner::for_repair(&topology, file_key, root, &get_health);
         let is_striped = placement.is_striped();
         planner.remove_ineligible(&mut placement);
         planner.fill_placement(&mut placement, REPLICA_COUNT, is_striped, excluded);
         planner.remove_ineligible(&mut placement);
         placement
+    }
+
+    /// Returns the health of `server` as the target of a copy. Those in `excluded` count as down.
+    pub(crate) fn get_repair_health(&self, server: PeerId, excluded: &BTreeSet<PeerId>) -> Health {
+        if excluded.contains(&server) {
+            return Health::Down;
+        }
+        match self.get_holder_health(server, Tolerance::High) {
+            // A target whose link is full of copies answers pings late. Avoiding it would have them made twice.
+            Health::Suspect if !self.has_impaired_disk(server) => Health::Responsive,
+            health => health,
+        }
     }
 
     pub(super) async fn sync_share(

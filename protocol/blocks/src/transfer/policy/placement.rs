@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use meshdrive_core::content::{Holder, REPLICA_COUNT, StripeSet, TreeRoot};
-use meshdrive_core::ids::{FileKey, PeerId};
-use meshdrive_core::roster::{LinkClass, Peer};
+use meshdrive_core::ids::{FileKey, PeerId, SiteId};
+use meshdrive_core::roster::{LinkClass, Peer, Roster};
 use meshdrive_core::topology::{Health, Topology};
 use serde::{Deserialize, Serialize};
 
@@ -32,6 +32,24 @@ pub fn is_in_share(object: TreeRoot, stripes: StripeSet) -> bool {
 /// Returns whether `server` is at another site, whose link class is not fibre.
 pub fn is_behind_slow_link(topology: &Topology, server: PeerId) -> bool {
     !topology.is_local(server) && topology.get_link_class(server) != LinkClass::Fibre
+}
+
+/// Returns the order in which servers outside the home of `file_key` get its off-site copy.
+pub fn rank_off_site_server(roster: &Roster, file_key: FileKey, server: &Peer) -> (bool, LinkClass, u64) {
+    let (site, key) = (roster.get_site(server), file_key.directory.get_volume_id().map(PlacementKey::Home));
+    (!site.is_well_connected(), site.link, compute_score(&key, &server.id, roster.capacities.get_bytes(server.id)))
+}
+
+/// Returns the server that should have the off-site copy of `file_key`, which is in a home, among those that are not down.
+pub fn select_off_site_server(
+    topology: &Topology,
+    file_key: FileKey,
+    get_health: &dyn Fn(PeerId) -> Health,
+) -> Option<PeerId> {
+    let home_site = topology.get_home_site(file_key)?;
+    let servers = topology.iterate_servers().filter(|server| server.site != home_site && !server.is_draining);
+    let ranks = servers.map(|it| (get_health(it.id), rank_off_site_server(&topology.roster, file_key, it), it.id));
+    ranks.filter(|(health, ..)| *health < Health::Down).min().map(|(.., server)| server)
 }
 
 /// Assignments in the order in which they were chosen, which is the order of each stripe's replication chain.
@@ -104,6 +122,8 @@ struct Candidate<'a> {
 /// Chooses and checks the holders of one file. They are servers other than the writer that are not draining, on
 /// different hosts, and at 2 or more sites where the drive has them. If no other server of a second site is up, a
 /// writing server holds a fourth copy.
+///
+/// The holders of a file in a home are that site's servers, as far as those suffice, and need no second site.
 pub struct Planner<'a> {
     topology: &'a Topology,
     candidates: Vec<Candidate<'a>>,
@@ -111,6 +131,7 @@ pub struct Planner<'a> {
     required_site_count: usize,
     /// Ranks the servers for a repair.
     repair_key: Option<PlacementKey>,
+    home_site: Option<SiteId>,
 }
 
 impl<'a> Planner<'a> {
@@ -140,6 +161,8 @@ impl<'a> Planner<'a> {
             site_count += usize::from(health < Health::Down || (writer.is_some() && is_awaited()));
         }
         let writer = writer.and_then(|writer| topology.roster.get_peer(writer));
+        let home_site = topology.get_home_site(file_key);
+        let site_count = site_count.min(if home_site.is_some() { 1 } else { 2 });
         let reachable = candidates.iter().filter(|candidate| candidate.health < Health::Down);
         let reachable_sites: BTreeSet<_> = reachable.map(|candidate| candidate.peer.site).collect();
         if let Some(peer) = writer.filter(|peer| topology.accepts_replicas(peer.id))
@@ -149,7 +172,7 @@ impl<'a> Planner<'a> {
         {
             candidates.push(Candidate { peer, health: Health::Responsive, site_score: u64::MAX, rank: 0 });
         }
-        Self { topology, candidates, writer, required_site_count: site_count.min(2), repair_key: None }
+        Self { topology, candidates, writer, required_site_count: site_count, repair_key: None, home_site }
     }
 
     /// Ranks the servers for further copies of `root`. The ranking of its save would choose the neighbor of a lost server.
@@ -165,11 +188,20 @@ impl<'a> Planner<'a> {
         }
     }
 
+    /// Returns whether this is a save at the file's home, whose servers are enough for it. It then uses no uplink.
+    pub fn is_local_save(&self) -> bool {
+        self.repair_key.is_none()
+            && self.home_site == self.topology.local_site
+            && self.count_home_hosts(&BTreeSet::new()) >= REPLICA_COUNT
+    }
+
     /// Removes from `placement` the servers that are down or may not hold new replicas.
     pub fn remove_ineligible(&self, placement: &mut Placement) {
+        let is_local_save = self.is_local_save();
         placement.assignments.retain(|assignment| {
             let mut candidates = self.candidates.iter();
             candidates.any(|candidate| candidate.peer.id == assignment.peer && candidate.health < Health::Down)
+                && (!is_local_save || self.topology.is_local(assignment.peer))
         });
     }
 
@@ -190,11 +222,17 @@ impl<'a> Planner<'a> {
         excluded: &BTreeSet<PeerId>,
     ) {
         let is_striped = is_striped || placement.is_striped();
+        let home_host_count = self.count_home_hosts(excluded).min(REPLICA_COUNT);
+        let lacks_home_hosts = |holders: &[&Peer]| {
+            home_host_count > 0
+                && self.count_hosts(&Vec::from_iter(holders.iter().copied().filter(|holder| self.is_at_home(holder))))
+                    < home_host_count
+        };
         // One replica of every stripe is placed before the next, so that `assignments` is in chain order.
         for _ in 0..=replica_count {
             for stripe in 0..if is_striped { StripeSet::STRIPE_COUNT } else { 1 } {
                 let holders = self.list_holders(placement, stripe);
-                if self.count_shortfall(&holders, replica_count) > 0
+                if (self.count_shortfall(&holders, replica_count) > 0 || lacks_home_hosts(&holders))
                     && let Some(peer) = self.choose_server(placement, is_striped.then_some(stripe), &holders, excluded)
                 {
                     placement.add_stripes(peer, if is_striped { StripeSet(1 << stripe) } else { StripeSet::ALL });
@@ -203,11 +241,14 @@ impl<'a> Planner<'a> {
         }
     }
 
-    /// Adds up to `spare_count` servers beyond the replicas. None is behind another site's slow link, which may be metered.
+    /// Adds up to `spare_count` servers beyond the replicas. None is behind another site's slow link, which may be metered,
+    /// or outside the file's home.
     pub fn add_spares(&self, placement: &mut Placement, spare_count: usize, excluded: &BTreeSet<PeerId>) {
-        let servers = self.candidates.iter().map(|candidate| candidate.peer.id);
-        let slow_servers = servers.filter(|&server| is_behind_slow_link(self.topology, server));
-        let excluded = slow_servers.chain(excluded.iter().copied()).collect();
+        let is_costly = |server: &&Peer| {
+            is_behind_slow_link(self.topology, server.id) || self.home_site.is_some_and(|site| site != server.site)
+        };
+        let costly_servers = self.candidates.iter().map(|candidate| candidate.peer).filter(is_costly);
+        let excluded = costly_servers.map(|server| server.id).chain(excluded.iter().copied()).collect();
         self.fill_placement(placement, REPLICA_COUNT + spare_count, false, &excluded);
     }
 
@@ -248,6 +289,16 @@ impl<'a> Planner<'a> {
         placement.iterate_stripe_holders(stripe).filter_map(|peer| self.topology.roster.get_peer(peer)).collect()
     }
 
+    fn is_at_home(&self, server: &Peer) -> bool {
+        Some(server.site) == self.home_site
+    }
+
+    /// Counts the hosts at the file's home whose servers are neither down nor `excluded`.
+    fn count_home_hosts(&self, excluded: &BTreeSet<PeerId>) -> usize {
+        let servers = self.candidates.iter().filter(|it| it.health < Health::Down && self.is_at_home(it.peer));
+        self.count_hosts(&Vec::from_iter(servers.map(|it| it.peer).filter(|server| !excluded.contains(&server.id))))
+    }
+
     fn count_shortfall(&self, holders: &[&Peer], replica_count: usize) -> usize {
         replica_count.saturating_sub(self.count_hosts(holders)).max(self.count_missing_sites(holders))
     }
@@ -262,7 +313,8 @@ impl<'a> Planner<'a> {
         self.required_site_count.saturating_sub(holders.iter().map(|holder| holder.site).collect::<BTreeSet<_>>().len())
     }
 
-    /// Prefers the writer's site for the first holder, and then well-connected sites that have the fewest holders.
+    /// Prefers the writer's site for the first holder, then the file's home, and then well-connected sites that have the
+    /// fewest holders. So a save from outside a home leaves its off-site copy at the writer's site.
     fn choose_server(
         &self,
         placement: &Placement,
@@ -279,6 +331,14 @@ impl<'a> Planner<'a> {
         };
         let (roster, allowed) =
             (&self.topology.roster, self.candidates.iter().filter(|candidate| is_allowed(candidate.peer)));
+        let is_live_at_home =
+            |candidate: &Candidate| candidate.health < Health::Down && self.is_at_home(candidate.peer);
+        let is_remote_first = holders.is_empty() && self.writer.is_some() && self.home_site != self.topology.local_site;
+        let is_first_copy = |candidate: &Candidate| {
+            is_remote_first && candidate.health == Health::Responsive && self.topology.is_local(candidate.peer.id)
+        };
+        let prefers_home = self.home_site.is_some() && allowed.clone().any(is_live_at_home);
+        let allowed = allowed.filter(|it| !prefers_home || is_live_at_home(it) || is_first_copy(it));
         if let Some(key) = self.repair_key {
             let get_class = |candidate: &Candidate| {
                 let site = roster.get_site(candidate.peer);

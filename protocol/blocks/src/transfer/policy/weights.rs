@@ -1,7 +1,7 @@
 //! Rendezvous hashing in proportion to capacity.
 
 use meshdrive_core::content::TreeRoot;
-use meshdrive_core::ids::{DirectoryId, FileKey, ObjectId, compute_rendezvous_weight};
+use meshdrive_core::ids::{DirectoryId, FileKey, ObjectId, VolumeId, compute_rendezvous_weight};
 use serde::Serialize;
 
 /// What the servers of a stored tree are ranked by. Trees that share objects should get the same servers.
@@ -11,6 +11,8 @@ pub enum PlacementKey {
     Chunk(ObjectId),
     /// The versions of a longer file share chunks, and so do its names after a save by rename.
     Directory(DirectoryId),
+    /// All trees of a home go to one server outside it, so that no shared object crosses the site's uplink twice.
+    Home(VolumeId),
 }
 
 impl PlacementKey {

@@ -4,6 +4,7 @@
 //! costs that reader a WAN round trip, and nothing else.
 
 mod budget;
+mod homes;
 mod large_files;
 mod push_subscriptions;
 mod recent_trees;

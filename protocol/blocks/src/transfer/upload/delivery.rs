@@ -295,6 +295,9 @@ impl<'a> Delivery<'a> {
     /// Plans the push from the holders at this site, `local`, and those at other sites, `remote`.
     fn plan_push(&self, local: &[PeerId], remote: &[PeerId]) -> Option<Vec<PushEdge>> {
         let (block_service, topology) = (&self.upload.block_service, self.upload.block_service.get_topology());
+        if self.schedule.is_local && block_service.get_wan_round_trip_time() >= Some(MIN_WAN_ROUND_TRIP_TIME) {
+            return block_service.plan_home_push(self.upload.options.file_key, local, self.get_length());
+        }
         if remote.iter().all(|&server| block_service.get_round_trip_time(server) < MIN_WAN_ROUND_TRIP_TIME) {
             return None;
         }

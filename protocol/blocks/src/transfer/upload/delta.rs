@@ -62,7 +62,8 @@ impl Upload {
         self.may_use_voters()
             && !self.get_schedule().queue.is_backlogged
             && length <= MAX_DELTA_BYTES
-            && upload_time <= topology.estimate_backbone_round_trip_time(topology.local_peer)
+            && (self.get_schedule().is_local
+                || upload_time <= topology.estimate_backbone_round_trip_time(topology.local_peer))
     }
 
     /// Returns the holders of `base` that have not restarted, if their receipts would be enough for this save.

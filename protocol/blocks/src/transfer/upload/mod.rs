@@ -212,7 +212,8 @@ impl Upload {
     /// Decides on the first call, which must follow the body's last chunk.
     fn get_schedule(&self) -> Schedule {
         *self.schedule.get_or_init(|| {
-            let (schedule, pending_bytes) = Schedule::decide(&self.block_service, self.get_inline_length());
+            let (schedule, pending_bytes) =
+                Schedule::decide(&self.block_service, &self.options, self.get_inline_length());
             *self.pending_bytes.lock() = pending_bytes;
             schedule
         })
@@ -346,7 +347,8 @@ impl Upload {
     /// Waits until no object of an inline upload waits for the uplink any longer, so that a commit may begin. That needs
     /// a call of [`Self::collect_receipts`]. Returns how long the uplink then still needs, at least.
     pub async fn wait_for_departure(&self) -> Duration {
-        let transfer_time = self.block_service.get_uplink_state().compute_transfer_time(self.get_inline_length());
+        let length = if self.get_schedule().is_local { 0 } else { self.get_inline_length() };
+        let transfer_time = self.block_service.get_uplink_state().compute_transfer_time(length);
         let arrival_time = self.block_service.environment.get_time() + transfer_time;
         if self.get_schedule().queue.is_paced {
             wait_until(&self.departures, || self.has_departed.get().copied()).await;

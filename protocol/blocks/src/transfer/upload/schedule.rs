@@ -8,7 +8,10 @@ use std::time::Duration;
 use meshdrive_core::token_bucket::TokenBucket;
 use parking_lot::Mutex;
 
+use super::UploadOptions;
 use crate::transfer::BlockService;
+use crate::transfer::monitor::Tolerance;
+use crate::transfer::policy::placement::Planner;
 use crate::transfer::uplink_queue::{PendingBytes, QueueState, SizeClass};
 
 /// A writer's saves are eager up to this many saves and bytes a second. Above that the writer is importing, and
@@ -32,17 +35,28 @@ pub struct Schedule {
     pub is_import: bool,
     /// Whether a copy may go to an acceptor at another slow site, whose bytes may be metered, to save a round trip.
     pub is_occasional: bool,
+    /// See [`Planner::is_local_save`].
+    pub is_local: bool,
 }
 
 impl Schedule {
     /// Decides for `length` new bytes, which count as pending until the second result is dropped.
-    pub fn decide(block_service: &Arc<BlockService>, length: usize) -> (Self, Option<PendingBytes>) {
-        let class = SizeClass::from_length(length);
+    pub fn decide(
+        block_service: &Arc<BlockService>,
+        options: &UploadOptions,
+        length: usize,
+    ) -> (Self, Option<PendingBytes>) {
+        let (class, topology) = (SizeClass::from_length(length), block_service.get_topology());
+        let (author, get_health) =
+            (options.author.or(Some(topology.local_peer)), |server| block_service.get_health(server, Tolerance::High));
+        let is_local = topology.get_home_site(options.file_key).is_some()
+            && Planner::new(&topology, options.file_key, author, &get_health).is_local_save();
         if length == 0 {
             let queue = QueueState::default();
-            return (Self { class, queue, is_eager: false, is_import: false, is_occasional: true }, None);
+            return (Self { class, queue, is_eager: false, is_import: false, is_occasional: true, is_local }, None);
         }
-        let (pending_bytes, queue) = block_service.add_pending_bytes(class, length);
+        let (pending_bytes, queue) = (!is_local).then(|| block_service.add_pending_bytes(class, length)).unzip();
+        let queue = queue.unwrap_or_default();
         let is_within = |budget: &Mutex<TokenBucket>, (save_rate, byte_rate): (f64, f64)| {
             let (mut budget, now) = (budget.lock(), block_service.environment.get_time());
             budget.charge_cost(
@@ -57,7 +71,7 @@ impl Schedule {
         let has_wan = || block_service.get_wan_round_trip_time() >= Some(MIN_WAN_ROUND_TRIP_TIME);
         let is_import = queue.is_backlogged || (!is_eager && has_wan());
         let is_occasional = is_within(&block_service.occasional_save_budget, OCCASIONAL_RATES) && !is_import;
-        (Self { class, queue, is_eager, is_import, is_occasional }, Some(pending_bytes))
+        (Self { class, queue, is_eager, is_import, is_occasional, is_local }, pending_bytes)
     }
 
     /// Returns whether the requests for receipts, and so the commit, wait until the fragments have arrived. Otherwise

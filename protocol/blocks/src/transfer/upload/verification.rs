@@ -1,6 +1,9 @@
 //! Checks that the receipts of a save are still true when it returns.
 //!
 //! A save may wait long after a holder has signed: for a slower holder, for a quorum, or for its client's retry.
+//!
+//! A writer is none of the 3 replicas of its save, but a holder that releases its copy may count it as a keeper. So a server
+//! that confirms a tree as a keeper trusts only the answers to questions that it asks afterwards.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -31,22 +34,39 @@ type Question = ((FileKey, TreeRoot), oneshot::Sender<(BootId, StripeSet)>);
 
 /// What this peer knows of the receipts for its saves.
 pub struct RecentReceipts {
-    /// The boot ID and the time of the latest ones.
-    times: Mutex<LruCache<ReceiptKey, (BootId, MonotonicTime)>>,
+    /// The boot ID and the time of the latest ones, and the tree's release count before the holder was asked.
+    times: Mutex<LruCache<ReceiptKey, (BootId, MonotonicTime, u64)>>,
+    /// How often a holder has asked this server to keep each tree.
+    release_counts: Mutex<LruCache<(FileKey, TreeRoot), u64>>,
     /// For each holder, the questions of its next request.
     questions: Mutex<BTreeMap<PeerId, Vec<Question>>>,
 }
 
 impl Default for RecentReceipts {
     fn default() -> Self {
-        Self { times: Mutex::new(LruCache::new(MAX_RECENT_RECEIPTS)), questions: Mutex::default() }
+        Self {
+            times: Mutex::new(LruCache::new(MAX_RECENT_RECEIPTS)),
+            release_counts: Mutex::new(LruCache::new(MAX_RECENT_RECEIPTS)),
+            questions: Mutex::default(),
+        }
     }
 }
 
 impl BlockService {
     /// Records that `holder` retained its share of `root` at `time`.
     pub fn record_receipt(&self, file_key: FileKey, root: TreeRoot, holder: &Holder, time: MonotonicTime) {
-        self.recent_receipts.times.lock().insert((file_key, root, holder.peer), (holder.boot_id, time));
+        self.recent_receipts.times.lock().insert((file_key, root, holder.peer), (holder.boot_id, time, 0));
+    }
+
+    /// Invalidates the receipts for `root`, also those in transit, because a holder may release its copy in favor of this one.
+    pub(crate) fn invalidate_receipts(&self, file_key: FileKey, root: TreeRoot) {
+        let mut release_counts = self.recent_receipts.release_counts.lock();
+        let release_count = release_counts.get(&(file_key, root)).map_or(1, |count| count + 1);
+        release_counts.insert((file_key, root), release_count);
+    }
+
+    fn get_release_count(&self, file_key: FileKey, root: TreeRoot) -> u64 {
+        self.recent_receipts.release_counts.lock().get(&(file_key, root)).copied().unwrap_or(0)
     }
 
     /// Asks all live servers for `root`. Unless they together retain every stripe, it returns the servers that are not
@@ -66,11 +86,12 @@ impl BlockService {
     /// Returns whether every holder of `content` retains its share. It asks those without a recent receipt from their
     /// current boot.
     pub async fn verify_receipts(self: &Arc<Self>, file_key: FileKey, content: &Content) -> bool {
-        let now = self.environment.get_time();
+        let (now, release_count) = (self.environment.get_time(), self.get_release_count(file_key, content.root));
         let verify_holder = async |holder: &Holder| {
             let receipt = self.recent_receipts.times.lock().peek(&(file_key, content.root, holder.peer)).copied();
-            let is_recent = |(boot_id, time): (BootId, MonotonicTime)| {
+            let is_recent = |(boot_id, time, count): (BootId, MonotonicTime, u64)| {
                 self.liveness.get_boot_id(holder.peer) == Some(boot_id)
+                    && count == release_count
                     && now.saturating_sub(time) <= MAX_UNVERIFIED_AGE
             };
             if receipt.is_some_and(is_recent) {
@@ -81,16 +102,13 @@ impl BlockService {
             };
             let is_retained = holder.stripes.0 & !stripes.0 == 0;
             if is_retained {
-                self.record_receipt(
-                    file_key,
-                    content.root,
-                    &Holder { boot_id, ..*holder },
-                    self.environment.get_time(),
-                );
+                let receipt = (boot_id, self.environment.get_time(), release_count);
+                self.recent_receipts.times.lock().insert((file_key, content.root, holder.peer), receipt);
             }
             is_retained
         };
         join_all(content.holders.iter().map(verify_holder)).await.into_iter().all(|is_valid| is_valid)
+            && self.get_release_count(file_key, content.root) == release_count
     }
 
     /// Adds `tree` to the next request to `server`. The result is cancelled if that fails.

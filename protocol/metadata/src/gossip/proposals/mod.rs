@@ -20,6 +20,7 @@ use meshdrive_core::entry::EntryKind;
 use meshdrive_core::environment::{Method, MonotonicTime, Request, wait_until};
 use meshdrive_core::ids::{Ballot, FileKey, PeerId, Slot};
 use meshdrive_core::record::{LogId, RecordKind, SignedRecord};
+use meshdrive_core::volumes::Scope;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -117,10 +118,11 @@ impl ProposalExchange {
         (is_requested && record.verify(&roster.get_roster(), &*environment.signer).is_ok()).then_some(record)
     }
 
-    /// Returns `None` while the drive is too busy or its sites are too close for the messages to pay.
+    /// Returns `None` while the drive is too busy or its sites are too close for the messages to pay, and for a file
+    /// in a home, whose votes reach its writer on the LAN.
     fn choose_servers(&self, file_key: FileKey) -> Option<SiteServers> {
         let Context { environment, liveness, .. } = &*self.context;
-        if environment.get_remaining_time(*self.idle_time.lock()) > MAX_LOAD {
+        if environment.get_remaining_time(*self.idle_time.lock()) > MAX_LOAD || self.is_in_home(file_key) {
             return None;
         }
         let (topology, mut chosen) = (liveness.get_topology(), SiteServers::default());
@@ -132,6 +134,10 @@ impl ProposalExchange {
         }
         let is_distant = |&server: &PeerId| liveness.estimate_round_trip(server) >= MIN_ROUND_TRIP;
         chosen.assemblers.iter().chain(&chosen.slow_servers).any(is_distant).then_some(chosen)
+    }
+
+    fn is_in_home(&self, file_key: FileKey) -> bool {
+        self.context.roster.get_roster().get_directory_scope(file_key.directory) != Scope::HashShards
     }
 
     fn find_home_assembler(&self, servers: &SiteServers) -> Option<PeerId> {
@@ -201,7 +207,7 @@ impl ProposalExchange {
     fn handle_change(&self, &HeadChange { head, is_pulled, .. }: &HeadChange) {
         let Some(file_key) = head.get_file_key() else { return };
         // The no-op that settles an intent has no direct votes.
-        if !is_pulled && !matches!(head.kind, RecordKind::Noop) {
+        if !is_pulled && !matches!(head.kind, RecordKind::Noop) && !self.is_in_home(file_key) {
             // A save may create several directories, whose records are short.
             let is_directory = head.list_new_entries().iter().any(|entry| entry.kind == EntryKind::Directory);
             let load = if is_directory { LOAD_PER_HEAD / 2 } else { LOAD_PER_HEAD };
