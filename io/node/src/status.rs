@@ -6,10 +6,11 @@ use futures::future::OptionFuture;
 use meshdrive_blocks::repair::ReplicaSurvey;
 use meshdrive_consensus::membership::{create_problem, format_peer_names};
 use meshdrive_core::content::REPLICA_COUNT;
-use meshdrive_core::ids::{PeerId, SiteId};
-use meshdrive_core::interface::{Problem, SiteStatus, Status};
+use meshdrive_core::ids::{PeerId, ShardId, SiteId};
+use meshdrive_core::interface::{Problem, SiteStatus, Status, VolumeStatus};
 use meshdrive_core::liveness::Liveness;
 use meshdrive_core::roster::{AcceptorSet, Peer, PeerKind, Roster, Shard};
+use meshdrive_core::volumes::{Scope, Volume};
 
 use crate::Node;
 use crate::usage::UsageTotals;
@@ -51,7 +52,9 @@ fn check_redundancy(roster: &Roster) -> Option<Problem> {
     let count_other_hosts = |site| count_hosts(roster.iterate_servers().filter(|server| server.site != site));
     let other_host_count = sites.iter().map(|&site| count_other_hosts(site)).min().filter(|_| sites.len() > 1);
     let is_fragile = |shard: &Shard| !shard.get_active_sets().iter().all(|set| survives_crashes(roster, set));
-    let fragile_count = roster.iterate_shards().filter(|(_, shard)| is_fragile(shard)).count();
+    // A home tolerates what its site's servers allow.
+    let shards = roster.iterate_shards().filter(|&(id, _)| roster.get_shard_scope(id) == Scope::HashShards);
+    let fragile_count = shards.filter(|(_, shard)| is_fragile(shard)).count();
     let (detail, remedy) = if host_count < RECOMMENDED_HOST_COUNT {
         let detail = format!(
             "the servers that are not draining are on {host_count} hosts; saving through two crashes needs {RECOMMENDED_HOST_COUNT}"
@@ -67,6 +70,18 @@ fn check_redundancy(roster: &Roster) -> Option<Problem> {
         return None;
     };
     Some(create_problem("low_redundancy", detail, remedy))
+}
+
+/// Reports the homes in which this peer cannot save.
+fn check_homes(volumes: &[VolumeStatus]) -> Option<Problem> {
+    let describe_home =
+        |volume: &VolumeStatus| Some(format!("{:?} at {}", volume.path.as_str(), volume.site.as_ref()?));
+    let homes = Vec::from_iter(volumes.iter().filter(|volume| !volume.available).filter_map(describe_home));
+    let detail =
+        format!("saves fail in these volumes, whose homes are unreachable or catching up: {}", homes.join(", "));
+    let remedy = "Restore the connection to those sites, or start their servers. Other paths are not affected. If one \
+                  server stays down after all of a site's have restarted, run `meshdrive peer remove --lost` there.";
+    (!homes.is_empty()).then(|| create_problem("home_unavailable", detail, remedy))
 }
 
 impl Node {
@@ -86,6 +101,8 @@ impl Node {
             problems.push(create_problem("no_space", format!("without the servers that are full, {shortage}"), remedy));
             ready = false;
         }
+        let volumes = self.describe_volumes(&roster, ready, &full_peers);
+        problems.extend(check_homes(&volumes));
         problems.extend(self.check_recovery());
         problems.extend(undone_saves);
         problems.extend(self.check_roster_branch(&roster));
@@ -118,19 +135,20 @@ impl Node {
             roster_version: roster.version,
             stored_bytes: usage.retained_bytes + usage.cached_bytes,
             sites: self.describe_sites(&roster, totals.flatten().as_ref()),
-            volumes: Vec::new(),
+            volumes,
             problems,
         }
     }
 
-    /// Returns whether this peer can read and save, and the causes that no other check reports if it cannot.
+    /// Returns whether this peer can read and save outside the homes, and the causes that no other check reports if it cannot.
     pub(crate) fn check_readiness(&self, roster: &Roster) -> (bool, Vec<Problem>) {
         let mut problems: Vec<Problem> = self.check_catch_up().into_iter().chain(self.check_holders(roster)).collect();
+        let is_hash_shard = |&shard: &ShardId| roster.get_shard_scope(shard) == Scope::HashShards;
         let mut ready = problems.is_empty()
             && roster.get_peer(self.directory.peer_id).is_some()
             && !self.membership.is_removed()
-            && self.membership.list_shards_without_quorum().is_empty();
-        let waiting_count = self.membership.list_waiting_shards().len();
+            && !self.membership.list_shards_without_quorum().iter().any(is_hash_shard);
+        let waiting_count = self.membership.list_waiting_shards().into_iter().filter(is_hash_shard).count();
         if problems.is_empty() && waiting_count > 0 {
             let detail = format!("saves wait until the servers have caught up on {waiting_count} shards");
             problems.push(create_problem("catching_up", detail, CATCH_UP_REMEDY));
@@ -144,17 +162,41 @@ impl Node {
         (ready, problems)
     }
 
-    fn check_catch_up(&self) -> Option<Problem> {
-        let shards: BTreeSet<_> = self
-            .metadata_reader
-            .list_unsynced_shards()
-            .into_iter()
+    /// `is_ready` describes the paths outside the homes.
+    pub(crate) fn describe_volumes(&self, roster: &Roster, is_ready: bool, full_peers: &[PeerId]) -> Vec<VolumeStatus> {
+        if roster.iterate_volumes().next().is_none() {
+            return Vec::new();
+        }
+        let mut stalled_shards = self.list_catching_up_shards();
+        stalled_shards.extend(self.membership.list_shards_without_quorum());
+        stalled_shards.extend(self.membership.list_waiting_shards());
+        let is_holder = |server: &&Peer| {
+            server.id != self.directory.peer_id && self.liveness.is_live(server.id) && !full_peers.contains(&server.id)
+        };
+        let has_holders = count_hosts(roster.iterate_servers().filter(is_holder)) >= REPLICA_COUNT;
+        let can_save = |shard| has_holders && !stalled_shards.contains(&shard) && !self.membership.is_removed();
+        let describe_volume = |volume: &Volume| VolumeStatus {
+            path: volume.name.parse().unwrap_or_default(),
+            site: volume.home.map(|home| roster.sites[usize::from(home.site.0)].name.clone()),
+            available: volume.home.map_or(is_ready, |home| can_save(home.shard)),
+        };
+        roster.iterate_volumes().map(describe_volume).collect()
+    }
+
+    fn list_catching_up_shards(&self) -> BTreeSet<ShardId> {
+        let shards = self.metadata_reader.list_unsynced_shards().into_iter();
+        shards
             .chain(self.consensus.recovery.list_catching_up_shards())
             .chain(self.heads.list_unverified_shards())
-            .collect();
+            .collect()
+    }
+
+    fn check_catch_up(&self) -> Option<Problem> {
+        let (roster, mut shards) = (self.roster.get_roster(), self.list_catching_up_shards());
+        shards.retain(|&shard| roster.get_shard_scope(shard) == Scope::HashShards);
         let detail = format!("this peer is still catching up on {} shards", shards.len());
         // A new drive syncs no shard until more servers join, which `too_few_servers` reports.
-        let has_enough_servers = self.roster.get_roster().iterate_servers().count() >= REPLICA_COUNT;
+        let has_enough_servers = roster.iterate_servers().count() >= REPLICA_COUNT;
         (has_enough_servers && !shards.is_empty()).then(|| create_problem("catching_up", detail, CATCH_UP_REMEDY))
     }
 

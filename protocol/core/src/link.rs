@@ -12,6 +12,7 @@ use crate::epoch::EpochId;
 use crate::ids::{DirectoryId, FileKey, ShardId, Slot, Version};
 use crate::record::{Record, RecordKind};
 use crate::roster::Roster;
+use crate::volumes::Scope;
 
 /// The most claims in one request. The writer reads a deeper path at a quorum.
 pub const MAX_LINK_CLAIMS: usize = 32;
@@ -41,7 +42,7 @@ impl LinkClaim {
 pub enum Grants {
     /// At most [`MAX_LISTED_GRANTS`].
     Shards(BTreeSet<ShardId>),
-    /// Every shard.
+    /// Every hash shard.
     All,
 }
 
@@ -60,9 +61,9 @@ impl Grants {
         }
     }
 
-    /// Returns the granted shards.
+    /// Returns the granted shards. That of a home attests nothing.
     pub fn list_shards(&self, roster: &Roster) -> Vec<ShardId> {
-        roster.iterate_file_shards().map(|(shard, _)| shard).filter(|&shard| self.contains(shard)).collect()
+        roster.iterate_scope_shards(Scope::HashShards).filter(|&shard| self.contains(shard)).collect()
     }
 
     fn add_shards(&mut self, new_shards: impl IntoIterator<Item = ShardId>) {

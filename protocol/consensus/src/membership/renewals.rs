@@ -101,9 +101,9 @@ impl Membership {
             let named = set.boot_ids.iter().filter(|&&(server, id)| self.liveness.get_boot_id(server) == Some(id));
             lacks_lease || named.count() < FAST_QUORUM_SIZE
         };
-        roster.iterate_file_shards().map(|(_, shard)| shard.get_acceptor_set()).filter(is_complete).any(is_pending)
+        roster.shards[..roster.count_hash_shards()].iter().map(|shard| shard.get_acceptor_set()).filter(is_complete).any(is_pending)
             // The renewal may have arrived since the caller's own check.
-            || !self.consensus.recovery.list_catching_up_shards().is_empty()
+            || self.consensus.recovery.list_catching_up_shards().iter().any(|&it| roster.get_shard_volume(it).is_none())
             || !self.consensus.recovery.list_unattested_shards().is_empty()
     }
 }

@@ -83,7 +83,9 @@ impl Membership {
     }
 
     fn describe_missing_quorums(&self, roster: &Roster) -> Option<Problem> {
-        let shards = Some(self.list_shards_without_quorum()).filter(|shards| !shards.is_empty())?;
+        let mut shards = self.list_shards_without_quorum();
+        shards.retain(|&shard| roster.get_shard_volume(shard).is_none());
+        shards.first()?;
         let acceptor_sets =
             shards.iter().filter_map(|&id| roster.get_shard(id)).flat_map(|shard| shard.get_active_sets());
         let mut servers: BTreeSet<PeerId> = acceptor_sets.flat_map(|set| &set.acceptors).copied().collect();
@@ -94,7 +96,7 @@ impl Membership {
         let detail = format!(
             "Saves fail in {} of the drive's {} shards, because these servers are unreachable: {}.",
             shards.len(),
-            roster.iterate_shards().count(),
+            roster.count_hash_shards() + 1,
             format_peer_names(roster, servers)
         );
         let mut remedy = "Start these servers, or restore the connection to them.".to_owned();

@@ -179,11 +179,11 @@ impl Pins {
 }
 
 impl Services {
-    /// Returns whether `options` permit an answer from a previous tree.
-    fn permits_previous_tree(&self, options: ReadOptions) -> bool {
+    /// Returns whether `options` permit an answer for `path` from a previous tree.
+    fn permits_previous_tree(&self, path: &DrivePath, options: ReadOptions) -> bool {
         let is_recent_enough = match options.consistency {
             Consistency::Offline => true,
-            Consistency::Local => self.metadata_reader.list_unsynced_shards().is_empty(),
+            Consistency::Local => self.metadata_reader.has_caught_up(self.roster.get_roster().get_path_scope(path)),
             Consistency::Latest => false,
         };
         is_recent_enough && options.min_version == 0 && options.at.is_none() && !options.deleted
@@ -210,7 +210,7 @@ impl Services {
         {
             return Some(Err(error));
         }
-        let result = self.pins.resolve_previous_path(path).filter(|_| self.permits_previous_tree(options))?;
+        let result = self.pins.resolve_previous_path(path).filter(|_| self.permits_previous_tree(path, options))?;
         let is_connected = self.is_connected();
         let is_selected = |PreviousVersion { version, .. }: &PreviousVersion| {
             options.version == Some(version.entry.version)
@@ -258,7 +258,7 @@ impl Services {
         }
         let mut trees = self.pins.list_child_trees(path);
         match &mut result {
-            Ok(listing) if self.permits_previous_tree(options) && !self.is_connected() => {
+            Ok(listing) if self.permits_previous_tree(path, options) && !self.is_connected() => {
                 self.substitute_previous_entries(path, listing, options).await?;
                 trees.retain(|&(_, link)| {
                     self.pins.get_newest_entry(link).as_ref().and_then(get_directory_id).is_none()

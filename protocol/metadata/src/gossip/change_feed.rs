@@ -8,7 +8,10 @@ use futures::StreamExt;
 use futures::stream::{BoxStream, poll_fn};
 use meshdrive_core::entry::Entry;
 use meshdrive_core::ids::{DirectoryId, FileKey, Version};
+use meshdrive_core::path::fold_name;
 use meshdrive_core::record::RecordKind;
+use meshdrive_core::roster::Roster;
+use meshdrive_core::volumes::Scope;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::mpsc;
 
@@ -22,6 +25,8 @@ struct Watcher {
     /// The number of watchers added before this one.
     index: u64,
     tree: DirectoryId,
+    /// The first value of `tree`. No move takes a directory out of its scope.
+    first_tree: DirectoryId,
     /// The logs of the path to `tree`, if the watcher follows that path and not the directory.
     path_keys: Vec<FileKey>,
     /// The folded prefix of an *event stream*, which ends rather than omit a version below it. Any other watcher only
@@ -47,6 +52,15 @@ impl Watcher {
 
     fn has_saved_path(&self, scope: &EventScope) -> bool {
         self.prefix.as_ref().is_some_and(|prefix| scope.saved_paths.iter().any(|path| path.starts_with(prefix)))
+    }
+
+    fn is_watching_scope(&self, roster: &Roster, scope: Scope) -> bool {
+        match scope {
+            Scope::Home(shard) if self.first_tree == DirectoryId::ROOT => (self.prefix.as_ref())
+                .zip(roster.get_shard_volume(shard))
+                .is_none_or(|(prefix, volume)| is_concerned(prefix, &fold_name(&volume.name))),
+            _ => roster.get_directory_scope(self.first_tree) == scope,
+        }
     }
 
     fn is_event_stream(&self, added_count: u64, has_prefix: impl Fn(&str) -> bool) -> bool {
@@ -123,6 +137,7 @@ impl ChangeFeed {
         watchers.push(Watcher {
             index: self.added_count.fetch_add(1, Ordering::Relaxed),
             tree,
+            first_tree: tree,
             path_keys,
             prefix,
             visibility,
@@ -178,6 +193,11 @@ impl ChangeFeed {
     /// Tells every consumer that it may have missed a change.
     pub fn end_streams(&self) {
         self.watchers.lock().clear();
+    }
+
+    /// Tells every consumer that it may have missed a change in `scope`, unless it needs none.
+    pub fn end_scope_streams(&self, roster: &Roster, scope: Scope) {
+        self.watchers.lock().retain(|watcher| !watcher.is_watching_scope(roster, scope));
     }
 
     /// Tells the watchers of `scope` that they miss a change.

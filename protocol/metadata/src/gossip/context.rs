@@ -66,9 +66,9 @@ impl Context {
 
     /// Returns the directories above `file_keys`, or `None` if the record of one has not arrived yet.
     pub fn collect_ancestors(&self, mut file_keys: Vec<FileKey>) -> Option<BTreeSet<DirectoryId>> {
-        let mut ancestors = BTreeSet::from([DirectoryId::ROOT, DirectoryId::INTERNAL]);
+        let mut ancestors = BTreeSet::from([DirectoryId::ROOT]);
         while let Some(FileKey { directory, .. }) = file_keys.pop() {
-            if ancestors.insert(directory) {
+            if !directory.is_internal() && ancestors.insert(directory) {
                 file_keys.extend(Some(self.heads.find_directory_logs(directory)).filter(|logs| !logs.is_empty())?);
             }
         }
@@ -91,6 +91,9 @@ impl Context {
     pub async fn check_epoch(&self, shard: ShardId, read: Read) -> Result<(), ReadError> {
         if read.is_offline() || self.heads.is_verified(shard) {
             return Ok(());
+        }
+        if self.is_cut_off(shard) {
+            return Err(ReadError::CatchingUp(self.describe_cut_off(shard)));
         }
         let (timeout, verification) =
             (self.environment.get_remaining_time(read.deadline), self.heads.wait_until_verified(shard));

@@ -24,8 +24,12 @@ impl Context {
         }
     }
 
-    /// Fails a read whose quorum would be the first servers alone, or that [`Self::check_epoch`] fails. An `offline` read needs no quorum.
+    /// Fails a read whose quorum would be the first servers alone, or is cut off, or that [`Self::check_epoch`] fails.
+    /// An `offline` read needs no quorum.
     pub async fn check_acceptors(&self, shard: ShardId, read: Read) -> Result<(), ReadError> {
+        if read.is_latest() {
+            self.check_reachable(shard)?;
+        }
         if read.is_offline() || !has_only_founders(&self.roster.get_roster(), shard) {
             return self.check_epoch(shard, read).await;
         }

@@ -374,6 +374,7 @@ impl MetadataReader {
     fn build_listed_entry(&self, log: &SnapshotEntry, verdict: Verdict, read: Read) -> Option<ListedEntry> {
         let &SnapshotEntry { file_key, lease, .. } = log;
         let (entry, is_available) = match verdict {
+            _ if self.context.is_deleted_volume(file_key) => return None,
             Verdict::Visible(entry) | Verdict::Pinned(entry) => (entry, true),
             Verdict::Blocked(entry, _) => (entry, false),
             // A pin needs an unpublished name too, because a head that is older than its subscription causes no event.

@@ -14,6 +14,7 @@ use meshdrive_core::ids::{
     BootId, DirectoryId, FileKey, KeyVersion, NameHash, PeerId, RosterVersion, ShardId, Slot, Version,
 };
 use meshdrive_core::roster::RosterPosition;
+use meshdrive_core::volumes::Scope;
 use serde::{Deserialize, Serialize};
 
 use crate::gossip::policy::Read;
@@ -185,6 +186,13 @@ pub(crate) enum HeadQuery {
     DirectoryLogs(DirectoryId),
 }
 
+impl HeadQuery {
+    pub fn get_directory(&self) -> DirectoryId {
+        let (Self::Page { directory, .. } | Self::DirectoryLogs(directory)) = *self;
+        directory
+    }
+}
+
 #[derive(Serialize, Deserialize)]
 pub(crate) struct QueryHeads {
     pub boot_id: BootId,
@@ -283,9 +291,11 @@ pub(crate) struct SessionCursor {
     pub change_count: u64,
     pub liveness_revision: u64,
     pub suspicion_revision: u64,
+    /// The file shards in the server's roster. It has synced no later one.
+    pub shard_count: usize,
     pub unsynced_shard_count: usize,
-    /// The [`Poll::sync_request`] whose quorum sync has ended and whose changes are all counted, or 0.
-    pub completed_sync_request: u64,
+    /// Changes when one of the session's [`Poll::sync_requests`] completes.
+    pub completed_request_sum: u64,
     /// The key version of the server's roster lease.
     pub leased_key_version: Option<KeyVersion>,
 }
@@ -299,8 +309,8 @@ pub(crate) struct Poll {
     pub cursor: Option<SessionCursor>,
     pub watched_trees: BTreeSet<DirectoryId>,
     pub may_hold: bool,
-    /// A higher value than before asks for a new quorum sync.
-    pub sync_request: u64,
+    /// A higher value than before asks for a new quorum sync of that scope.
+    pub sync_requests: BTreeMap<Scope, u64>,
     /// Whether another server has been first to deliver changes, so that this one may send watched changes in batches.
     pub is_standby: bool,
 }
@@ -316,6 +326,8 @@ pub(crate) struct PollReply {
     pub suspects: Vec<(PeerId, Duration)>,
     /// The shards without a quorum sync that began after the laptop started.
     pub unsynced_shards: Vec<ShardId>,
+    /// The requests whose quorum syncs have ended and whose changes are all counted, if the poll has any.
+    pub completed_sync_requests: BTreeMap<Scope, u64>,
     pub lease_offer: Option<LeaseOffer>,
 }
 

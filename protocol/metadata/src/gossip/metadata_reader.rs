@@ -9,15 +9,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
+use futures::future::join_all;
 use futures::stream::BoxStream;
 use meshdrive_consensus::heads::{HeadChange, HeadStore};
 use meshdrive_consensus::paxos::{CommitEvent, Consensus};
 use meshdrive_core::content::Availability;
 use meshdrive_core::entry::{Entry, EntryKind};
-use meshdrive_core::environment::{Environment, StorageError};
+use meshdrive_core::environment::{Environment, MonotonicTime, StorageError};
 use meshdrive_core::ids::{DirectoryId, FileKey, ShardId, Slot, Version};
 use meshdrive_core::interface::{Consistency, DEFAULT_TIMEOUT};
+use meshdrive_core::liveness::Liveness;
 use meshdrive_core::record::{LogId, Record, SignedRecord};
+use meshdrive_core::volumes::Scope;
 use meshdrive_roster::RosterStore;
 use prometheus_client::registry::Registry;
 
@@ -31,6 +34,7 @@ use crate::gossip::messages::{Change, Coverage};
 use crate::gossip::metrics::Metrics;
 use crate::gossip::policy::Read;
 use crate::gossip::proposals::ProposalExchange;
+use crate::gossip::scopes::has_quorum;
 use crate::gossip::server::ServerSource;
 use crate::gossip::source::HeadSource;
 use crate::gossip::view::{PublishedView, get_highest_version, iterate_other_parts};
@@ -41,6 +45,8 @@ use crate::gossip::{ReadError, ReadPolicy, ServerLiveness, Visibility};
 pub(super) const RECHECK_INTERVAL: Duration = Duration::from_millis(200);
 /// Bounds the search for the intents that a new directory completes. The readers of the others retry by themselves.
 const MAX_WOKEN_INTENTS: usize = 16;
+/// How long a stream of the whole drive waits for the syncs of the homes that have a live quorum. A later one ends it.
+const HOME_SYNC_TIMEOUT: Duration = Duration::from_secs(2);
 
 type EntryResult = Result<Option<Entry>, ReadError>;
 
@@ -192,7 +198,10 @@ impl MetadataReader {
     /// Answers `read` from the local head, unless it should wait.
     async fn attempt_read(&self, file_key: FileKey, coverage: Coverage, read: Read) -> ControlFlow<EntryResult> {
         let min_version = read.policy.min_version;
-        let has_expired = || self.context.environment.get_time() >= read.deadline;
+        let has_expired = || {
+            self.context.environment.get_time() >= read.deadline
+                || self.context.is_cut_off(self.context.get_shard(file_key.directory))
+        };
         ControlFlow::Break(match self.evaluate_file(file_key, coverage, read).await {
             Verdict::Absent if min_version == 0 => Ok(None),
             Verdict::Visible(entry) | Verdict::Pinned(entry) if entry.version >= min_version => Ok(Some(entry)),
@@ -216,7 +225,7 @@ impl MetadataReader {
 
     /// Returns whether a read of `file_key` on this peer begins with a request to its servers.
     pub fn needs_lookup(&self, file_key: FileKey) -> bool {
-        self.source.needs_lookup(file_key)
+        !self.context.has_volume_root(file_key) && self.source.needs_lookup(file_key)
     }
 
     /// Makes a laptop fetch its servers' heads of `file_keys`, if it can within `timeout`.
@@ -238,6 +247,9 @@ impl MetadataReader {
         let log = LogId::File(file_key);
         let shard = self.context.get_shard(file_key.directory);
         self.record_use(file_key.directory);
+        if self.find_volume_root(file_key, environment.get_remaining_time(read.deadline)).await {
+            return Ok(Coverage::Current);
+        }
         self.context.check_acceptors(shard, read).await?;
         if read.is_latest() {
             let latest = consensus.reader.read_latest(log, environment.get_remaining_time(read.deadline)).await;
@@ -256,11 +268,22 @@ impl MetadataReader {
         }
     }
 
+    /// Returns whether `file_key` has the root entry of a volume. Any server's head of it serves, with or without a sync.
+    pub(crate) async fn find_volume_root(&self, file_key: FileKey, timeout: Duration) -> bool {
+        let context = &self.context;
+        if context.roster.get_roster().find_volume_by_root(file_key).is_some() && !context.has_volume_root(file_key) {
+            self.refresh_heads(&[file_key], timeout).await;
+        }
+        context.has_volume_root(file_key)
+    }
+
     /// Passes the local head through the visibility filter. One below the read's `min_version` counts as absent: its
     /// checks could outlast the awaited version's arrival.
     pub(crate) async fn evaluate_file(&self, file_key: FileKey, coverage: Coverage, read: Read) -> Verdict {
         let head = self.context.heads.get_head(LogId::File(file_key));
-        if head.map_or(0, |head| get_highest_version(&head)) < read.policy.min_version {
+        if head.map_or(0, |head| get_highest_version(&head)) < read.policy.min_version
+            || self.context.is_deleted_volume(file_key)
+        {
             return Verdict::Absent;
         }
         self.visibility_filter.evaluate_log(file_key, coverage, read).await
@@ -273,6 +296,10 @@ impl MetadataReader {
         policy: ReadPolicy,
     ) -> Result<Option<(FileKey, Entry)>, ReadError> {
         let read = Read::begin(&self.context.environment, ReadPolicy { min_version: 0, ..policy });
+        let volume = self.context.roster.get_roster().get_directory_volume(directory).map(|volume| volume.root);
+        if let Some(root) = volume.filter(|_| directory.is_volume_root()) {
+            return Ok(self.read_entry(root, read).await?.map(|entry| (root, entry)));
+        }
         let mut visited_keys = BTreeSet::new();
         let mut replacement = None;
         for is_refreshed in [false, true] {
@@ -345,7 +372,7 @@ impl MetadataReader {
     /// each file.
     ///
     /// The stream ends rather than skip a change: when the consumer lags too far, or when a laptop has lost all of its
-    /// sessions at once.
+    /// sessions at once. A stream of the root directory needs only one scope, and ends when a further one is synced.
     pub async fn watch_tree(
         &self,
         directory: DirectoryId,
@@ -369,10 +396,27 @@ impl MetadataReader {
     ) -> Result<BoxStream<'static, (FileKey, Entry)>, ReadError> {
         let deadline = self.context.environment.get_time().saturating_add(timeout);
         // The first wait keeps the catch-up's old versions out of the stream, and the second covers the new tree.
-        self.source.wait_for_feed(None, deadline).await?;
+        let scope = match directory {
+            DirectoryId::ROOT => self.wait_for_any_feed(deadline).await?,
+            _ => self.context.get_scope(directory),
+        };
+        self.source.wait_for_feed(scope, None, deadline).await?;
         let stream = self.feed.add_watcher(directory, path_keys, prefix, visibility)?;
-        self.source.wait_for_feed(Some(directory), deadline).await?;
+        self.source.wait_for_feed(scope, Some(directory), deadline).await?;
         Ok(stream)
+    }
+
+    /// Returns the scope that a stream of the whole drive begins with: the hash shards or, if those are cut off, a home.
+    async fn wait_for_any_feed(&self, deadline: MonotonicTime) -> Result<Scope, ReadError> {
+        let context = &self.context;
+        let result = self.source.wait_for_feed(Scope::HashShards, None, deadline).await;
+        let roster = context.roster.get_roster();
+        let is_live_home = |scope: &Scope| matches!(*scope, Scope::Home(shard) if has_quorum(&roster, shard, |server| context.liveness.is_live(server)));
+        let home_deadline =
+            if result.is_ok() { deadline.min(context.environment.get_time() + HOME_SYNC_TIMEOUT) } else { deadline };
+        let wait_for_home = async |scope| self.source.wait_for_feed(scope, None, home_deadline).await.map(|()| scope);
+        let homes = join_all(roster.iterate_scopes().filter(is_live_home).map(wait_for_home)).await;
+        result.map(|()| Scope::HashShards).or_else(|error| homes.into_iter().flatten().next().ok_or(error))
     }
 
     /// Streams the entry of each arriving record that acquires or releases a lease. It bypasses the visibility filter,
@@ -381,9 +425,20 @@ impl MetadataReader {
         self.feed.add_lease_watcher()
     }
 
-    /// Returns the shards without a quorum sync since this start. None means that this peer has caught up.
+    /// Returns the shards without a quorum sync since this start. None means that this peer has caught up on every scope.
     pub fn list_unsynced_shards(&self) -> Vec<ShardId> {
-        self.source.list_unsynced_shards()
+        let scopes = self.context.roster.get_roster().iterate_scopes();
+        scopes.flat_map(|scope| self.source.list_unsynced_shards(scope)).collect()
+    }
+
+    /// Returns whether this peer has caught up on `scope` since its start.
+    pub fn has_caught_up(&self, scope: Scope) -> bool {
+        self.source.list_unsynced_shards(scope).is_empty()
+    }
+
+    /// Returns whether a shard of `scope` has no live quorum, although another scope has one.
+    pub fn is_scope_cut_off(&self, scope: Scope) -> bool {
+        self.context.is_scope_cut_off(scope)
     }
 
     /// Adds the counters of gossip and the visibility filter to `registry`.

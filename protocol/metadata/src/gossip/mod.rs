@@ -23,6 +23,7 @@ mod outcomes;
 mod past_parts;
 mod policy;
 mod proposals;
+mod scopes;
 mod server;
 mod source;
 mod topology;

@@ -3,6 +3,7 @@
 use async_trait::async_trait;
 use meshdrive_core::environment::MonotonicTime;
 use meshdrive_core::ids::{DirectoryId, FileKey, NameHash, RosterVersion, ShardId};
+use meshdrive_core::volumes::Scope;
 
 use crate::gossip::ReadError;
 use crate::gossip::messages::{Change, Coverage, PartRange};
@@ -53,15 +54,21 @@ pub(crate) trait HeadSource: Send + Sync {
     /// Receives each change of a local head, under the shard's lock.
     fn handle_change(&self, file_key: FileKey, change: &Change);
 
-    /// Waits until every later change in `tree`, which is watched, will reach the [`crate::gossip::change_feed::ChangeFeed`].
-    /// Without a tree, it waits only for the catch-up.
-    async fn wait_for_feed(&self, tree: Option<DirectoryId>, deadline: MonotonicTime) -> Result<(), ReadError>;
+    /// Waits until every later change of `scope` in `tree`, which is watched, will reach the
+    /// [`crate::gossip::change_feed::ChangeFeed`]. Without a tree, it waits only for the catch-up.
+    async fn wait_for_feed(
+        &self,
+        scope: Scope,
+        tree: Option<DirectoryId>,
+        deadline: MonotonicTime,
+    ) -> Result<(), ReadError>;
 
-    /// Waits until the feed has the watched changes that lead to the local heads. Returns `false` at `deadline`.
-    async fn flush_feed(&self, deadline: MonotonicTime) -> bool;
+    /// Waits until the feed has the watched changes that lead to the local heads of `scope`. Returns `false` at `deadline`.
+    async fn flush_feed(&self, scope: Scope, deadline: MonotonicTime) -> bool;
 
-    /// Returns when every stored head includes what was certified before the roster record `checkpoint`.
+    /// Returns when every stored head of the hash shards includes what was certified before the roster record `checkpoint`.
     async fn sync_stored_heads(&self, checkpoint: RosterVersion);
 
-    fn list_unsynced_shards(&self) -> Vec<ShardId>;
+    /// Returns the shards of `scope` that keep this peer from having caught up on it.
+    fn list_unsynced_shards(&self, scope: Scope) -> Vec<ShardId>;
 }

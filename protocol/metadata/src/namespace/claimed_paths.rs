@@ -90,7 +90,7 @@ impl Namespace {
         options: WriteOptions,
         creation: DirectoryCreation,
     ) -> DriveResult<PendingWrite<'_>> {
-        self.check_writer_role(options.timeout).await?;
+        self.check_write(path, options.timeout).await?;
         let deadline = self.environment.get_time().saturating_add(options.timeout);
         let creates_directories = matches!(base_rule, BaseRule::Optional | BaseRule::RequiredIfExists)
             && (options.base_etag, options.lease_epoch) == (None, None);
@@ -127,6 +127,8 @@ impl Namespace {
         (missing.iter().all(is_unused) && existing_count <= MAX_LINK_CLAIMS).then_some(())?;
         let directory = existing.last().and_then(Component::get_directory_id).unwrap_or(DirectoryId::ROOT);
         let shard = self.roster.get_roster().get_directory_shard(directory);
+        // The link of a volume never ends.
+        let existing = &existing[usize::from(directory.get_volume_id().is_some())..];
         (existing.is_empty() || self.consensus.proposer.can_attest(shard)).then_some(())?;
         // A quorum read would wait for that record too.
         let grants = self.wait_for_grants(Vec::from_iter(existing.iter().map(|it| it.location.file_key)), shard);
@@ -195,7 +197,7 @@ impl PendingWrite<'_> {
 
     /// Returns whether every directory above this write, if it has any, is yet to be attested.
     pub(crate) fn awaits_attestation(&self) -> bool {
-        self.has_open_claims() || self.location.ancestors.is_empty()
+        self.has_open_claims() || self.location.ancestors.is_empty() || self.get_file_key().directory.is_volume_root()
     }
 
     /// Returns whether a quorum has shown that a claimed directory was moved or removed.

@@ -10,6 +10,7 @@ use meshdrive_core::ids::{FileKey, RequestId, Slot};
 use meshdrive_core::interface::{DriveError, DriveResult};
 use meshdrive_core::link::{LinkChange, get_link_target};
 use meshdrive_core::record::{LogId, RecordKind};
+use meshdrive_core::volumes::Scope;
 
 use crate::namespace::Namespace;
 
@@ -45,12 +46,12 @@ impl Namespace {
         }
     }
 
-    /// Returns once no shard attests a claim that one of `records` refutes.
+    /// Returns once no shard attests a claim that one of `records` refutes. No write in a home claims a link.
     pub(crate) async fn fence_links(&self, records: &[&Committed], timeout: Duration) -> DriveResult<()> {
-        if records.is_empty() {
+        let roster = self.roster.get_roster();
+        if records.iter().all(|committed| roster.get_log_scope(committed.record.log) != Scope::HashShards) {
             return Ok(());
         }
-        let roster = self.roster.get_roster();
         let shards = BTreeSet::from_iter(records.iter().flat_map(|it| it.record.link.grants.list_shards(&roster)));
         let heads = records.iter().map(|committed| committed.head.clone()).collect();
         let result = self.consensus.proposer.fence_shards(heads, shards.into_iter().collect(), timeout).await;

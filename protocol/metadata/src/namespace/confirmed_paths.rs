@@ -66,12 +66,6 @@ fn are_own_links_unmoved(links: &[PathLink], other_links: &[PathLink]) -> bool {
     links.iter().all(|link| link.last_part_version == 0 || other_links.contains(link))
 }
 
-/// Returns the ID that a directory has if it is created in the log `file_key` after `entry`.
-pub(crate) fn predict_directory_id(file_key: FileKey, entry: Option<&Entry>) -> DirectoryId {
-    let derive_id = || DirectoryId::derive(file_key, entry.map_or(0, |entry| entry.version) + 1);
-    entry.and_then(|entry| entry.directory_id).unwrap_or_else(derive_id)
-}
-
 pub(crate) fn build_moved_error(path: &DrivePath) -> DriveError {
     DriveError::Unavailable(format!("a directory above {:?} was moved during the call; retry", path.as_str()))
 }
@@ -113,6 +107,13 @@ impl ConfirmedPath {
 }
 
 impl Namespace {
+    /// Returns the ID that a directory has if it is created in the log `file_key` after `entry`.
+    pub(crate) fn predict_directory_id(&self, file_key: FileKey, entry: Option<&Entry>) -> DirectoryId {
+        let version = entry.map_or(0, |entry| entry.version) + 1;
+        let derive_id = || self.roster.get_roster().derive_directory_id(file_key, version);
+        entry.and_then(|entry| entry.directory_id).unwrap_or_else(derive_id)
+    }
+
     /// Resolves the directories above `path` at a quorum. It sends no message for a path in the root directory.
     pub(crate) async fn confirm_path(&self, path: &DrivePath, timeout: Duration) -> DriveResult<ConfirmedPath> {
         let [confirmed] = self.confirm_paths([path], timeout).await?;
@@ -143,7 +144,7 @@ impl Namespace {
         Ok(paths.map(|_| confirmed.next().expect("each path has a result")))
     }
 
-    /// Predicts the components of `path` that follow `components`.
+    /// Predicts the components of `path` that follow `components`. It fails if the shard of `path` is cut off.
     pub(crate) fn complete_path(
         &self,
         path: &DrivePath,
@@ -159,11 +160,13 @@ impl Namespace {
             links.push(PathLink::new(*file_key, entry));
             let existing = component.filter(|component| component.get_directory_id().is_some());
             directory = (existing.and_then(Component::enter_directory)).unwrap_or_else(|| {
-                let (id, version) = (predict_directory_id(*file_key, entry), entry.map_or(0, |entry| entry.version));
+                let (id, version) =
+                    (self.predict_directory_id(*file_key, entry), entry.map_or(0, |entry| entry.version));
                 location.enter_directory(id, version, location.path.clone())
             });
         }
         let location = self.locate_child(&directory, name)?;
+        self.check_reachable(location.file_key)?;
         let known_slot = known_slots.get(&location.file_key).copied().unwrap_or(0);
         Ok(ConfirmedPath { location, components, links, known_slot, claims: None })
     }

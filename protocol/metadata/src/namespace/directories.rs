@@ -13,7 +13,6 @@ use meshdrive_core::record::{LogId, Record, RecordKind};
 use tokio::sync::Mutex;
 
 use crate::gossip::ReadPolicy;
-use crate::namespace::confirmed_paths::predict_directory_id;
 use crate::namespace::errors::build_conflict;
 use crate::namespace::reads::MAX_PAGE_LENGTH;
 use crate::namespace::resolution::{Component, Directory, Location};
@@ -44,17 +43,25 @@ impl NameLocks {
 impl Namespace {
     /// Creates the directory at `path` and its missing parents. An existing directory is returned unchanged.
     pub async fn create_directory(&self, path: &DrivePath, options: WriteOptions) -> DriveResult<VersionInfo> {
-        if path.is_root() {
-            let root = self.get_info(path, None, ReadPolicy::new(Consistency::Local, options.timeout)).await?;
-            return if options.must_create { Err(DriveError::PreconditionRequired(Box::new(root))) } else { Ok(root) };
+        let WriteOptions { must_create, timeout, .. } = options;
+        if !path.is_root() {
+            match self.commit_new_directory(path, options).await {
+                Err(DriveError::InvalidRequest(_)) if self.is_volume_root(path, timeout).await => {}
+                result => return result,
+            }
         }
+        let root = self.get_info(path, None, ReadPolicy::new(Consistency::Local, timeout)).await?;
+        if must_create { Err(DriveError::PreconditionRequired(Box::new(root))) } else { Ok(root) }
+    }
+
+    async fn commit_new_directory(&self, path: &DrivePath, options: WriteOptions) -> DriveResult<VersionInfo> {
         let base_rule = if options.must_create { BaseRule::RequiredIfExists } else { BaseRule::Optional };
         self.run_write(path, base_rule, options, |write| async move {
             let write = write.with_operation(Operation::CreateDirectory);
             let head = write.look_up_head().await;
             // The first save in the directory may follow at once.
             let directory_id =
-                predict_directory_id(write.get_file_key(), head.as_ref().and_then(|head| head.entry.as_ref()));
+                self.predict_directory_id(write.get_file_key(), head.as_ref().and_then(|head| head.entry.as_ref()));
             self.request_grants(write.location.ancestors.iter().map(|(log, _)| *log), directory_id);
             Ok(self.describe_version(&write.location.parent, &write.commit_directory(Consistency::Latest).await?))
         })

@@ -47,6 +47,7 @@ impl Namespace {
         }
         let ancestors: Vec<Ancestor> = (components.iter())
             .filter_map(|component| Some((component.location.file_key, component.enter_directory()?.id)))
+            .filter(|(_, directory)| !directory.is_volume_root())
             .collect();
         if ancestors.iter().any(|&(_, directory)| directory == moved_directory) {
             return Err(build_conflict(&source.path, "cannot be moved into itself"));

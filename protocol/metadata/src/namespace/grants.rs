@@ -36,10 +36,11 @@ fn lacks_grant(head: &Record, shards: &BTreeSet<ShardId>) -> bool {
 }
 
 impl Namespace {
-    /// Lets the writes in `directory` claim the links in `logs`, which lead to it.
+    /// Lets the writes in `directory` claim the links in `logs`, which lead to it. That of a volume needs no claim.
     pub(crate) fn request_grants(&self, logs: impl IntoIterator<Item = FileKey>, directory: DirectoryId) {
         let shard = self.roster.get_roster().get_directory_shard(directory);
-        for file_key in logs.into_iter().filter(|_| self.consensus.proposer.can_attest(shard)) {
+        let logs = logs.into_iter().skip(usize::from(directory.get_volume_id().is_some()));
+        for file_key in logs.filter(|_| self.consensus.proposer.can_attest(shard)) {
             if self.heads.get_head(LogId::File(file_key)).is_none_or(|head| !lacks_grant(&head, &[shard].into())) {
                 continue;
             }

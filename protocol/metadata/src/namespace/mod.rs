@@ -39,6 +39,7 @@ mod stored_trees;
 mod transactions;
 mod undone_versions;
 mod versions;
+mod volumes;
 mod writes;
 
 use std::sync::Arc;

@@ -29,7 +29,7 @@ use meshdrive_core::record::{LogId, Record, RecordKind};
 use parking_lot::Mutex;
 
 use crate::namespace::claimed_paths::PathClaims;
-use crate::namespace::confirmed_paths::{ConfirmedPath, PathLink, build_moved_error, predict_directory_id};
+use crate::namespace::confirmed_paths::{ConfirmedPath, PathLink, build_moved_error};
 use crate::namespace::directories::get_confirmed_directory;
 use crate::namespace::reads::MAX_PAGE_LENGTH;
 use crate::namespace::resolution::{Directory, Location};
@@ -166,7 +166,7 @@ impl Namespace {
                 let entry = self.read_directory_entry(file_key, timeout).await?;
                 let ids = self.list_directory_ids(file_key, entry.as_ref(), timeout).await?;
                 let is_full = ids.len() >= SEARCHED_DIRECTORY_COUNT;
-                let next_id = (!is_full).then(|| predict_directory_id(file_key, entry.as_ref()));
+                let next_id = (!is_full).then(|| self.predict_directory_id(file_key, entry.as_ref()));
                 DriveResult::Ok((Vec::from_iter(ids.into_iter().map(|(id, _)| id).chain(next_id)), moves, is_full))
             };
             let children = stream::iter(std::mem::take(&mut directories)).map(list_children);

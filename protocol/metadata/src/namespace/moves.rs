@@ -49,7 +49,9 @@ impl Namespace {
             attributes: attributes.select_for_move(),
             ..defaults
         };
-        self.check_writer_role(options.timeout).await?;
+        self.check_write(&from, options.timeout).await?;
+        self.check_volume_write(&to, options.timeout).await?;
+        self.check_same_volume(&from, &to)?;
         let (mut deadline, mut creation) = (None, DirectoryCreation::Awaited);
         if let Some(paths) = self.claim_move(&from, &to, options.timeout).await
             && let Ok(Some((source, destination))) =

@@ -13,7 +13,7 @@ use hashlink::LruCache;
 use meshdrive_consensus::heads::HeadChange;
 use meshdrive_core::entry::{Entry, EntryKind};
 use meshdrive_core::environment::{MonotonicTime, Table, wait_until};
-use meshdrive_core::ids::{DirectoryId, FileKey, ShardId};
+use meshdrive_core::ids::{DirectoryId, FileKey};
 use meshdrive_core::interface::{Consistency, DEFAULT_TIMEOUT, DriveError, DriveResult, WriteOptions};
 use meshdrive_core::path::DrivePath;
 use meshdrive_core::record::{Intent, LogId, Record};
@@ -83,7 +83,7 @@ impl OrphanRecovery {
         let is_suspect = |&directory_id: &DirectoryId| {
             if !is_server {
                 // A laptop's heads may lack the other write of the race, so it asks a quorum.
-                return ![DirectoryId::ROOT, DirectoryId::INTERNAL].contains(&directory_id);
+                return directory_id != directory_id.get_volume_root() && !directory_id.is_internal();
             }
             !self.is_linked(directory_id)
         };
@@ -102,7 +102,7 @@ impl OrphanRecovery {
             entry.is_some_and(|entry| entry.kind == EntryKind::Directory && entry.directory_id == Some(directory_id))
         };
         let recent_link = self.recent_links.lock().get(&directory_id).copied();
-        if directory_id == DirectoryId::ROOT || recent_link.is_some_and(is_link) {
+        if directory_id == directory_id.get_volume_root() || recent_link.is_some_and(is_link) {
             return true;
         }
         let link = self.namespace.heads.find_directory_logs(directory_id).into_iter().find(|log| is_link(*log));
@@ -165,6 +165,7 @@ impl OrphanRecovery {
     }
 
     async fn check_directory(&self, directory_id: DirectoryId) -> DriveResult<()> {
+        self.namespace.check_reachable(FileKey::for_directory_moves(directory_id))?;
         if self.namespace.find_server_index().is_none() {
             return self.check_at_quorum(directory_id).await;
         }
@@ -270,7 +271,8 @@ impl OrphanRecovery {
     /// Returns `None` only if no log names `directory_id`, which happens when another directory was moved onto its name.
     async fn find_owner_in_all_shards(&self, directory_id: DirectoryId) -> DriveResult<Option<FileVersion>> {
         let policy = ReadPolicy::new(Consistency::Latest, DEFAULT_TIMEOUT);
-        let shards: Vec<ShardId> = self.namespace.roster.get_roster().iterate_file_shards().map(|(id, _)| id).collect();
+        let roster = self.namespace.roster.get_roster();
+        let shards = Vec::from_iter(roster.iterate_scope_shards(roster.get_directory_scope(directory_id)));
         let move_log = FileKey::for_directory_moves(directory_id);
         let last_move = self.namespace.read_version(move_log, policy).await?;
         // A laptop's servers sync the shards when it looks for the owner.
@@ -324,12 +326,15 @@ impl OrphanRecovery {
         }
     }
 
-    /// Begins the write of `orphan` below `lost+found`, or below a similar name if that is a file or is leased.
+    /// Begins the write of `orphan` below the `lost+found` of its volume, or below a similar name if that is a file or is leased.
     async fn begin_recovered_write(&self, orphan: &FileVersion) -> DriveResult<PendingWrite<'_>> {
         let directory = format!("{:.16}", orphan.file_key.directory);
+        let roster = self.namespace.roster.get_roster();
+        let volume = roster.get_directory_volume(orphan.file_key.directory);
+        let prefix = volume.map_or(String::new(), |volume| format!("{}/", volume.name));
         let begin_write = async |top_name: &str| {
             // The version separates files that were created under one name at different times.
-            let parent: DrivePath = format!("{top_name}/{directory}-{}", orphan.entry.version).parse()?;
+            let parent: DrivePath = format!("{prefix}{top_name}/{directory}-{}", orphan.entry.version).parse()?;
             let path = parent.join(&orphan.manifest.name)?;
             self.namespace.begin_write(&path, BaseRule::RequiredIfExists, WriteOptions::default()).await
         };

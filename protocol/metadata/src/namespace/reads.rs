@@ -15,6 +15,7 @@ use meshdrive_core::interface::{
     VersionInfo,
 };
 use meshdrive_core::path::DrivePath;
+use meshdrive_core::record::LogId;
 
 use crate::gossip::{EntryPage, ListedEntry, ReadError, ReadPolicy, Visibility};
 use crate::namespace::confirmed_paths::build_moved_error;
@@ -377,6 +378,11 @@ impl Namespace {
         if versions.is_empty() {
             return Ok((Vec::new(), 0));
         }
+        if let Some(root) = self.heads.get_head(LogId::File(file_key)).filter(|_| self.has_volume_root(file_key)) {
+            let entries = root.entry.iter().filter(|entry| versions.contains(&entry.version));
+            return Ok((entries.map(|entry| self.open_version(file_key, entry.clone())).collect::<Result<_, _>>()?, 0));
+        }
+        self.check_reachable(file_key)?;
         let history = self.consensus.reader.read_past_entries(file_key, versions, timeout).await;
         let history = history.map_err(|error| self.convert_consensus_error(error))?;
         let versions = history.entries.into_iter().map(|entry| self.open_any_version(file_key, entry, ""));

@@ -54,9 +54,9 @@ impl ReplacedDirectory {
     }
 }
 
-fn derive_list_key(list_id: i64) -> FileKey {
+fn derive_list_key(directory: DirectoryId, list_id: i64) -> FileKey {
     let name_hash = NameHash(truncate_hash(hash_value("replaced entries", &list_id)));
-    FileKey { directory: DirectoryId::INTERNAL, name_hash }
+    FileKey { directory: directory.get_internal_directory(), name_hash }
 }
 
 impl Namespace {
@@ -77,7 +77,7 @@ impl Namespace {
         let list_id = self.environment.generate_u64() as i64;
         for (index, page) in etags.chunks(ETAGS_PER_PAGE).enumerate() {
             let text = Vec::from_iter(page.iter().map(Etag::to_string)).join(" ");
-            match self.add_note(derive_list_key(list_id), index as u64 + 1, &text, timeout).await {
+            match self.add_note(derive_list_key(id, list_id), index as u64 + 1, &text, timeout).await {
                 // The move has not been proposed, so its outcome is known.
                 Err(DriveError::OutcomeUnknown) => {
                     return Err(DriveError::Unavailable("no quorum recorded the entries to replace".to_owned()));
@@ -97,9 +97,9 @@ impl Namespace {
         };
         // The marker of a release before 0.3.0 has a time, which names no list. Its remaining entries are recovered.
         let (list_id, mut etags) = (marker.manifest.modified_ns, BTreeSet::new());
-        let last_page = self.read_version(derive_list_key(list_id), policy).await?;
+        let last_page = self.read_version(derive_list_key(id, list_id), policy).await?;
         for number in 1..=last_page.map_or(0, |page| page.entry.version) {
-            let pages = self.read_past_versions(derive_list_key(list_id), number..=number, policy.timeout).await?;
+            let pages = self.read_past_versions(derive_list_key(id, list_id), number..=number, policy.timeout).await?;
             etags.extend(pages.iter().flat_map(|page| page.manifest.name.split(' ')).map(Etag::from));
         }
         Ok(Some(ReplacedDirectory { id, list_id, etags: Arc::new(etags) }))

@@ -185,7 +185,7 @@ impl Namespace {
         let predict_child = |parent: FileKey, name| {
             let directory_id = match self.heads.get_head(LogId::File(parent)) {
                 Some(head) => head.entry.as_ref()?.directory_id?,
-                None => DirectoryId::derive(parent, 1),
+                None => self.roster.get_roster().derive_directory_id(parent, 1),
             };
             Some(derive_file_key(&naming_key, directory_id, name))
         };

@@ -104,7 +104,9 @@ impl Namespace {
         });
         if is_open && pass_count < MAX_OPEN_PASSES {
             database.put_value(INTENTS, key, &(file_key, slot, pass_count + 1));
-        } else if self.consensus.proposer.fill_slot(log, slot + 1, DEFAULT_TIMEOUT).await.is_ok() {
+        } else if self.check_reachable(file_key).is_ok()
+            && self.consensus.proposer.fill_slot(log, slot + 1, DEFAULT_TIMEOUT).await.is_ok()
+        {
             database.delete_value(INTENTS, key);
         }
     }

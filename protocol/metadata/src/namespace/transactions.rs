@@ -21,6 +21,7 @@ use meshdrive_core::record::{Intent, LogId};
 
 use crate::namespace::pacing::MAX_UNPACED_COUNT;
 use crate::namespace::versions::{LogState, NewVersion};
+use crate::namespace::volumes::check_transaction_volume;
 use crate::namespace::writes::{Probe, WriteOrigin};
 use crate::namespace::{FileVersion, Namespace, PendingWrite};
 
@@ -90,6 +91,7 @@ impl Namespace {
         writes: &[PendingWrite<'_>],
         plan: &mut dyn TransactionPlan,
     ) -> DriveResult<Vec<VersionInfo>> {
+        check_transaction_volume(writes)?;
         let primary = &writes[0];
         if primary.is_saved {
             return self.acknowledge_transaction(writes, &primary.read_saved_commit().await?, &[]).await;

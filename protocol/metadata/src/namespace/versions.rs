@@ -192,7 +192,8 @@ impl Namespace {
             modified_ns: self.environment.runtime.get_wall_time_ns(),
             ..Manifest::default()
         };
-        let new_id = is_directory.then(|| DirectoryId::derive(state.file_key, state.get_version() + 1));
+        let new_id =
+            is_directory.then(|| self.roster.get_roster().derive_directory_id(state.file_key, state.get_version() + 1));
         NewVersion {
             kind,
             directory_id: state.get_retained_directory_id().or(new_id),

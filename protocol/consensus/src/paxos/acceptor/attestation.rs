@@ -1,6 +1,7 @@
 //! The acceptor's side of path claims: it attests the links above a file from its own heads, and acknowledges fences.
 //!
 //! A fence is not synced to disk, and does not reach later generations. A quorum sync of the link's shard replaces both.
+//! Only the hash shards take part: a home would need the roster to suspend a silent attester.
 
 use std::sync::Arc;
 
@@ -11,6 +12,7 @@ use meshdrive_core::ids::{Generation, PeerId, ShardId};
 use meshdrive_core::link::{LinkClaim, MAX_LINK_CLAIMS};
 use meshdrive_core::record::LogId;
 use meshdrive_core::roster::Roster;
+use meshdrive_core::volumes::Scope;
 use parking_lot::Mutex;
 
 use super::{Acceptor, AdmittedShard};
@@ -30,7 +32,7 @@ pub struct SyncStart {
 #[derive(Default)]
 struct State {
     ready_count: ReadyCount,
-    /// For each file shard, the start of its last successful sync.
+    /// For each hash shard, the start of its last successful sync.
     syncs: Vec<SyncStart>,
 }
 
@@ -43,7 +45,7 @@ pub struct LinkSyncs {
 
 impl LinkSyncs {
     pub fn new(roster: &Roster) -> Self {
-        let state = State { ready_count: 0, syncs: vec![SyncStart::default(); roster.shards.len()] };
+        let state = State { ready_count: 0, syncs: vec![SyncStart::default(); roster.count_hash_shards()] };
         Self { state: Mutex::new(state), requests: Event::new() }
     }
 
@@ -69,7 +71,7 @@ impl LinkSyncs {
     /// Returns the shards whose links this process cannot attest in all of its generations without another sync.
     pub fn list_unsynced_shards(&self, roster: &Roster) -> Vec<ShardId> {
         let ready_count = self.state.lock().ready_count;
-        let shards = roster.iterate_file_shards().map(|(shard, _)| shard).filter(|_| ready_count > 0);
+        let shards = roster.iterate_scope_shards(Scope::HashShards).filter(|_| ready_count > 0);
         shards.filter(|&shard| !self.is_synced(shard, roster.epochs.get_newest_id(shard), ready_count)).collect()
     }
 }
@@ -77,8 +79,9 @@ impl LinkSyncs {
 impl Acceptor {
     /// Lets this acceptor, which is ready in `generation` of `shard`, attest there after the next quorum syncs.
     pub fn request_link_syncs(&self, shard: ShardId, generation: Generation) {
+        let is_hash_shard = usize::from(shard.0) < self.roster.get_roster().count_hash_shards();
         _ = self.update_generation(shard, generation, |state| {
-            if state.ready_count.is_none() && !state.is_stopped && shard != ShardId::ROSTER {
+            if state.ready_count.is_none() && !state.is_stopped && is_hash_shard {
                 let mut syncs = self.link_syncs.state.lock();
                 syncs.ready_count += 1;
                 state.ready_count = Some(syncs.ready_count);

@@ -13,6 +13,7 @@ use futures::{FutureExt, TryFutureExt};
 use meshdrive_core::certificate::CertifiedRecord;
 use meshdrive_core::ids::{Generation, PeerId, RosterVersion, ShardId};
 use meshdrive_core::roster::Roster;
+use meshdrive_core::volumes::Scope;
 use parking_lot::Mutex;
 
 use super::Proposer;
@@ -43,10 +44,10 @@ struct FenceCall<'a> {
 }
 
 impl Proposer {
-    /// Returns whether a quorum of the acceptors of `shard` can probably attest links.
+    /// Returns whether a quorum of the acceptors of `shard` can probably attest links. Those of a home never do.
     pub fn can_attest(&self, shard: ShardId) -> bool {
         let roster = self.roster.get_roster();
-        roster.get_shard(shard).is_some_and(|row| {
+        roster.get_shard(shard).filter(|_| roster.get_shard_scope(shard) == Scope::HashShards).is_some_and(|row| {
             let attesters = roster.list_attesters(shard, row.get_generation());
             row.get_acceptor_set().has_quorum(|acceptor| attesters.contains(&acceptor) && !(self.is_suspect)(acceptor))
         })
@@ -67,7 +68,7 @@ impl Proposer {
         let list_epochs =
             |roster: &Roster| Vec::from_iter(link_shards.iter().map(|&it| roster.epochs.get_newest_id(it)));
         let may_lack_grants = link_shards.iter().any(|&shard| roster.epochs.get_newest_epoch(shard).is_some());
-        let other_shards = roster.iterate_file_shards().map(|(shard, _)| shard).filter(|_| may_lack_grants);
+        let other_shards = roster.iterate_scope_shards(Scope::HashShards).filter(|_| may_lack_grants);
 
         let environment = self.environment.clone();
         let send_requests = move |server, requests| {

@@ -10,6 +10,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use meshdrive_core::environment::wait_until;
 use meshdrive_core::ids::ShardId;
 use meshdrive_core::record::LogId;
+use meshdrive_core::volumes::Scope;
 
 use super::Recovery;
 use super::transfer::Source;
@@ -53,7 +54,7 @@ impl Recovery {
         self.acceptor.link_syncs.list_unsynced_shards(&self.roster.get_roster())
     }
 
-    /// Syncs all shards whenever this acceptor has become ready in a generation, and each one that begins an epoch.
+    /// Syncs all hash shards whenever this acceptor has become ready in a generation, and each one that begins an epoch.
     pub(super) async fn sync_links(self: Arc<Self>) {
         loop {
             let (request, roster) = (self.acceptor.link_syncs.requests.listen(), self.roster.get_roster());
@@ -63,7 +64,7 @@ impl Recovery {
             }
             // Generations begin together, and one round can serve them all.
             let timeout = LINK_SYNC_DELAY_PER_SERVER * roster.iterate_servers().count() as u32;
-            _ = self.environment.run_with_timeout(timeout, self.wait_for_catch_up()).await;
+            _ = self.environment.run_with_timeout(timeout, self.wait_for_catch_up(Scope::HashShards)).await;
             self.environment.sleep(LINK_SYNC_BATCH_DELAY).await;
             let shards = self.list_unattested_shards();
             if self.sync_shards(&shards, STEP_TIMEOUT).await.len() < shards.len() {
@@ -72,9 +73,10 @@ impl Recovery {
         }
     }
 
-    /// Returns when this acceptor has no shard left to catch up on.
-    pub async fn wait_for_catch_up(&self) {
-        while let Some(&shard) = self.list_catching_up_shards().first() {
+    /// Returns when this acceptor has no shard of `scope` left to catch up on.
+    pub async fn wait_for_catch_up(&self, scope: Scope) {
+        let is_in_scope = |&shard: &ShardId| self.roster.get_roster().get_shard_scope(shard) == scope;
+        while let Some(shard) = self.list_catching_up_shards().into_iter().find(is_in_scope) {
             let is_caught_up = || (!self.list_catching_up_shards().contains(&shard)).then_some(());
             wait_until(&self.acceptor.get_shard(shard).generation_changes, is_caught_up).await;
         }

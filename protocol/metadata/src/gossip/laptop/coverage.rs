@@ -5,6 +5,8 @@ use std::collections::BTreeMap;
 use meshdrive_core::disk_mutex::DiskMutex;
 use meshdrive_core::environment::{Environment, Table};
 use meshdrive_core::ids::{BootId, DirectoryId, FileKey, NameHash};
+use meshdrive_core::roster::Roster;
+use meshdrive_core::volumes::Scope;
 
 use crate::gossip::messages::Coverage;
 use crate::gossip::source::CoveredPage;
@@ -102,23 +104,45 @@ impl CoverageMarks {
         }
     }
 
-    /// Returns the first `limit` marked files that follow `after`.
-    pub fn list_files(&self, after: Option<FileKey>, limit: usize) -> Vec<FileKey> {
-        self.list_keys(FILE_MARKS, after.map(FileKey::to_bytes), limit).map(FileKey::from_bytes).collect()
+    /// Returns the first `limit` marked files of `scope` that follow `after`.
+    pub fn list_files(&self, scope: (&Roster, Scope), after: Option<FileKey>, limit: usize) -> Vec<FileKey> {
+        let keys = self.list_keys(FILE_MARKS, scope, after.map(FileKey::to_bytes), limit);
+        keys.into_iter().map(FileKey::from_bytes).collect()
     }
 
-    /// Returns the first `limit` marked directories that follow `after`.
-    pub fn list_directories(&self, after: Option<DirectoryId>, limit: usize) -> Vec<DirectoryId> {
-        self.list_keys(DIRECTORY_MARKS, after.map(|directory| directory.0), limit).map(DirectoryId).collect()
+    /// Returns the first `limit` marked directories of `scope` that follow `after`.
+    pub fn list_directories(
+        &self,
+        scope: (&Roster, Scope),
+        after: Option<DirectoryId>,
+        limit: usize,
+    ) -> Vec<DirectoryId> {
+        let keys = self.list_keys(DIRECTORY_MARKS, scope, after.map(|directory| directory.0), limit);
+        keys.into_iter().map(DirectoryId).collect()
     }
 
+    /// Each key of `table` begins with a directory ID.
     fn list_keys<const N: usize>(
         &self,
         table: Table,
-        after: Option<[u8; N]>,
+        (roster, scope): (&Roster, Scope),
+        mut after: Option<[u8; N]>,
         limit: usize,
-    ) -> impl Iterator<Item = [u8; N]> {
-        let rows = self.environment.database.scan_prefix::<Mark>(table, &[], after.as_ref().map(|key| &key[..]), limit);
-        rows.into_iter().filter_map(|(key, _)| key.try_into().ok())
+    ) -> Vec<[u8; N]> {
+        let volume = roster.iterate_scope_shards(scope).next().and_then(|shard| roster.get_shard_volume(shard));
+        // The ID of a volume's root directory ends with 8 zero bytes, where the others have a hash.
+        let prefix = volume.map_or(Vec::new(), |volume| DirectoryId::for_volume_root(volume.id).0[..8].to_vec());
+        let is_in_scope =
+            |key: &[u8; N]| key.first_chunk().is_some_and(|&id| roster.get_directory_scope(DirectoryId(id)) == scope);
+        loop {
+            let start = after.as_ref().map(|key| &key[..]);
+            let rows = self.environment.database.scan_prefix::<Mark>(table, &prefix, start, limit);
+            let mut keys = Vec::from_iter(rows.into_iter().filter_map(|(key, _)| key.try_into().ok()));
+            after = keys.last().copied();
+            keys.retain(is_in_scope);
+            if !keys.is_empty() || after.is_none() {
+                return keys;
+            }
+        }
     }
 }

@@ -70,7 +70,7 @@ impl Eviction {
             let parents = heads.find_directory_logs(directory).into_iter().map(|link| link.directory);
             unvisited.extend(parents.filter(|parent| evicted.remove(parent)));
         }
-        evicted.retain(|directory| ![DirectoryId::ROOT, DirectoryId::INTERNAL].contains(directory));
+        evicted.retain(|directory| *directory != DirectoryId::ROOT && !directory.is_internal());
         let marks = CoverageMarks::new(environment.clone());
         evicted.iter().for_each(|&directory| marks.remove_directory(directory));
         Self(evicted)

@@ -6,6 +6,7 @@ use std::time::Duration;
 use meshdrive_core::backoff::Backoff;
 use meshdrive_core::ids::{DirectoryId, FileKey, RosterVersion};
 use meshdrive_core::record::LogId;
+use meshdrive_core::volumes::Scope;
 
 use super::LaptopSource;
 use crate::gossip::messages::MAX_LOOKUP_LENGTH;
@@ -16,22 +17,22 @@ const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(100), Duration
 const PAGE_TIMEOUT: Duration = Duration::from_secs(60);
 
 impl LaptopSource {
-    /// Brings every stored head, and every stored absence, up to a quorum sync that began after `checkpoint`.
+    /// Brings every stored head, and every stored absence, of the hash shards up to a quorum sync that began after `checkpoint`.
     pub(super) async fn confirm_since(&self, checkpoint: RosterVersion) {
-        let mut after = None;
-        while let Some(directory) = self.marks.list_directories(after, 1).pop() {
+        let (scope, mut after) = ((&*self.context.roster.get_roster(), Scope::HashShards), None);
+        while let Some(directory) = self.marks.list_directories(scope, after, 1).pop() {
             self.confirm_pages(directory, checkpoint).await;
             after = Some(directory);
         }
         // A head has no mark if a transaction or a commit has brought it, and a mark has no head if the file is absent.
-        let mut file_keys = self.marks.list_files(None, MAX_LOOKUP_LENGTH);
+        let mut file_keys = self.marks.list_files(scope, None, MAX_LOOKUP_LENGTH);
         while let Some(&last_key) = file_keys.last() {
             file_keys.retain(|&file_key| self.context.heads.get_slot(LogId::File(file_key)) == 0);
             self.confirm_files(&file_keys, checkpoint).await;
-            file_keys = self.marks.list_files(Some(last_key), MAX_LOOKUP_LENGTH);
+            file_keys = self.marks.list_files(scope, Some(last_key), MAX_LOOKUP_LENGTH);
         }
         let mut file_keys = Vec::new();
-        for shard in self.context.list_shards() {
+        for shard in self.context.list_scope_shards(Scope::HashShards) {
             let mut heads = self.context.heads.list_shard(shard, None, MAX_LOOKUP_LENGTH);
             while let Some(last_log) = heads.last().map(|head| head.log) {
                 file_keys.extend(heads.iter().filter_map(|head| head.get_file_key()));

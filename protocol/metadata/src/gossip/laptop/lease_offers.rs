@@ -11,6 +11,7 @@ use futures::future::select;
 use meshdrive_core::ids::{KeyVersion, PeerId};
 use meshdrive_core::liveness::Liveness;
 use meshdrive_core::roster::Role;
+use meshdrive_core::volumes::Scope;
 
 use super::polling::Poller;
 use crate::gossip::context::Context;
@@ -55,7 +56,9 @@ pub(super) async fn request_lease_offers(context: Arc<Context>, poller: Arc<Poll
 
 /// Returns the other live servers, best connected first, if exactly one server answers this laptop's polls.
 fn list_candidates(context: &Context, poller: &Poller) -> Vec<PeerId> {
-    let [(polled_server, Some(_))] = poller.attachments.lock().list_sessions()[..] else { return Vec::new() };
+    let [(polled_server, Some(_))] = poller.attachments.lock().list_sessions(Scope::HashShards)[..] else {
+        return Vec::new();
+    };
     let is_candidate = |&server: &PeerId| server != polled_server && context.liveness.is_live(server);
     context.liveness.get_topology().iterate_other_servers().filter(is_candidate).collect()
 }

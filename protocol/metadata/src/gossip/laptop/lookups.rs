@@ -12,12 +12,14 @@ use meshdrive_consensus::heads::Voucher;
 use meshdrive_core::content::Availability;
 use meshdrive_core::disk_mutex::DiskMutex;
 use meshdrive_core::environment::MonotonicTime;
-use meshdrive_core::ids::{DirectoryId, FileKey, NameHash, PeerId, RosterVersion, Slot};
+use meshdrive_core::ids::{DirectoryId, FileKey, NameHash, PeerId, RosterVersion, ShardId, Slot};
 use meshdrive_core::liveness::Liveness;
 use meshdrive_core::record::LogId;
 use meshdrive_core::roster::LinkClass;
+use meshdrive_core::volumes::Scope;
 use parking_lot::Mutex;
 
+use super::attachments::ConnectionId;
 use super::coverage::CoverageMarks;
 use super::polling::Poller;
 use super::subscriptions::{SubscriptionState, Subscriptions};
@@ -64,8 +66,7 @@ impl LookupClient {
     pub fn check_subscription(self: &Arc<Self>, file_key: FileKey) -> bool {
         let Context { environment, heads, .. } = &*self.context;
         let (shard, slot) = (self.context.get_shard(file_key.directory), heads.get_slot(LogId::File(file_key)));
-        let connections: Vec<_> =
-            self.poller.attachments.lock().iterate_synced_servers(shard).map(|(_, id)| id).collect();
+        let connections = Vec::from_iter(self.list_synced_servers(shard).into_iter().map(|(_, id)| id));
         let state = self.subscriptions.lock().get_state(file_key, slot, &connections, environment.get_time());
         if state == SubscriptionState::Partial {
             drop(self.start_lookup(&[file_key]));
@@ -73,11 +74,16 @@ impl LookupClient {
         state != SubscriptionState::Missing
     }
 
+    fn list_synced_servers(&self, shard: ShardId) -> Vec<(PeerId, ConnectionId)> {
+        let roster = self.context.roster.get_roster();
+        self.poller.attachments.lock().iterate_synced_servers(&roster, shard).collect()
+    }
+
     fn compute_timeout(&self, server: PeerId) -> Duration {
         REPLY_TIMEOUT + self.context.liveness.estimate_round_trip(server) * 8
     }
 
-    /// Asks all connected servers for `file_keys`. The result completes at the first reply with current coverage, or
+    /// Asks all connected servers for `file_keys`, which are in one scope. The result completes at the first reply with current coverage, or
     /// after all.
     ///
     /// Concurrent calls for the same files share one lookup: every save into a new directory asks for that directory.
@@ -96,7 +102,7 @@ impl LookupClient {
     fn get_prefetch_delay(&self, file_key: FileKey) -> Option<Duration> {
         let Context { environment, liveness, .. } = &*self.context;
         let (topology, shard) = (liveness.get_topology(), self.context.get_shard(file_key.directory));
-        let servers: Vec<_> = self.poller.attachments.lock().iterate_synced_servers(shard).collect();
+        let servers = self.list_synced_servers(shard);
         if servers.is_empty() || topology.get_link_class(environment.peer_id) != LinkClass::Fibre {
             None
         } else if servers.iter().any(|&(server, _)| topology.is_local(server) && !liveness.is_suspect(server)) {
@@ -115,8 +121,8 @@ impl LookupClient {
         let (request, start_time) = (LookUpFiles { boot_id: environment.boot_id, known_slots }, environment.get_time());
         let (mut calls, mut servers, mut pending) = (FuturesUnordered::new(), Vec::new(), Vec::new());
         {
-            let attachments = self.poller.attachments.lock();
-            for (server, session_id) in attachments.list_sessions() {
+            let (scope, attachments) = (self.context.get_scope(file_keys[0].directory), self.poller.attachments.lock());
+            for (server, session_id) in attachments.list_sessions(scope) {
                 servers.push((server, session_id, attachments.get_connection(server)));
                 pending.extend(attachments.get_connection(server));
             }
@@ -167,6 +173,12 @@ impl LookupClient {
         release_callers();
     }
 
+    /// Returns whether a server that has last synced after `checkpoint` may supply heads of `directory`. A home collects no
+    /// records.
+    fn admit_server(&self, directory: DirectoryId, checkpoint: RosterVersion) -> bool {
+        self.context.get_scope(directory) != Scope::HashShards || self.context.horizon.admit_server(checkpoint)
+    }
+
     /// Returns whether `reply` is valid and makes every requested file current.
     async fn store_reply(
         &self,
@@ -175,8 +187,9 @@ impl LookupClient {
         answer: &(FilesReply, Voucher, RosterVersion),
     ) -> bool {
         let (reply, voucher, checkpoint) = answer;
+        let is_admitted = |&(file_key, _): &(FileKey, Slot)| self.admit_server(file_key.directory, *checkpoint);
         let is_usable =
-            reply.coverages.len() == request.known_slots.len() && self.context.horizon.admit_server(*checkpoint);
+            reply.coverages.len() == request.known_slots.len() && request.known_slots.first().is_none_or(is_admitted);
         if !is_usable || self.context.add_vouched_records(&reply.newer_heads, server, Some(voucher)).await.is_err() {
             return false;
         }
@@ -195,7 +208,7 @@ impl LookupClient {
             HedgeTiming { service_time: timeout / 16, timeout },
         );
         let is_synced = |answer: &(_, _, RosterVersion)| answer.2 >= checkpoint;
-        match hedger.call_any(self.list_nearest_servers(), &request, timing, is_synced).await {
+        match hedger.call_any(self.list_nearest_servers(Scope::HashShards), &request, timing, is_synced).await {
             Some((server, answer)) if is_synced(&answer) => self.store_reply(server, &request, &answer).await,
             _ => false,
         }
@@ -220,17 +233,18 @@ impl LookupClient {
         HeadQuery::Page { directory, after, limit, known_slots }
     }
 
-    /// Returns the connected servers, the nearest first.
-    fn list_nearest_servers(&self) -> Vec<PeerId> {
+    /// Returns the connected servers to ask about `scope`, the nearest first.
+    fn list_nearest_servers(&self, scope: Scope) -> Vec<PeerId> {
         let mut servers: Vec<PeerId> =
-            self.poller.attachments.lock().list_sessions().iter().map(|session| session.0).collect();
+            self.poller.attachments.lock().list_sessions(scope).iter().map(|session| session.0).collect();
         servers.sort_by_cached_key(|&server| self.context.liveness.estimate_round_trip(server));
         servers
     }
 
     /// Stores the answers for the first `ranges` from a connected server that knows any, and returns their number.
     pub async fn query_closures(&self, ranges: &[PartRange], timeout: Duration) -> usize {
-        let (servers, request) = (self.list_nearest_servers(), QueryClosures(ranges.to_vec()));
+        let scope = ranges.first().map_or(Scope::HashShards, |range| self.context.get_scope(range.file_key.directory));
+        let (servers, request) = (self.list_nearest_servers(scope), QueryClosures(ranges.to_vec()));
         // A summary can take long on a slow link, which the replies of further servers would fill.
         let timing = HedgeTiming { service_time: timeout / 4, timeout };
         let is_known = |(replies, _): &(Vec<_>, _)| replies.iter().any(|reply| !matches!(reply, ClosureReply::Unknown));
@@ -244,7 +258,8 @@ impl LookupClient {
             let Context { environment, roster, .. } = &*self.context;
             let has_roster =
                 roster.fetch_position(position, server, environment.get_remaining_time(deadline)).await.is_ok();
-            if !has_roster || !self.context.wait_for_crossing(environment.get_remaining_time(deadline)).await {
+            let crossing = self.context.wait_for_crossing(environment.get_remaining_time(deadline));
+            if !has_roster || scope == Scope::HashShards && !crossing.await {
                 return 0;
             }
         }
@@ -252,8 +267,8 @@ impl LookupClient {
     }
 
     /// Returns whether a connected server answers a request that has no content.
-    pub async fn probe_servers(&self) -> bool {
-        let servers = self.list_nearest_servers();
+    pub async fn probe_servers(&self, scope: Scope) -> bool {
+        let servers = self.list_nearest_servers(scope);
         let Some(&farthest_server) = servers.last() else { return false };
         let timing =
             HedgeTiming { service_time: QUERY_SERVICE_TIME, timeout: self.compute_timeout(farthest_server) * 2 };
@@ -279,8 +294,8 @@ impl LookupClient {
     }
 
     /// Returns the round-trip time to the nearest connected server, or zero without one.
-    pub fn estimate_round_trip(&self) -> Duration {
-        self.list_nearest_servers()
+    pub fn estimate_round_trip(&self, scope: Scope) -> Duration {
+        self.list_nearest_servers(scope)
             .first()
             .map_or(Duration::ZERO, |&server| self.context.liveness.estimate_round_trip(server))
     }
@@ -308,13 +323,13 @@ impl LookupClient {
         timing: HedgeTiming,
         min_checkpoint: RosterVersion,
     ) -> Option<CoveredPage> {
-        let Context { hedger, horizon, .. } = &*self.context;
-        let is_admitted = |checkpoint| checkpoint >= min_checkpoint && horizon.admit_server(checkpoint);
+        let (hedger, directory) = (&self.context.hedger, request.query.get_directory());
+        let is_admitted = |checkpoint| checkpoint >= min_checkpoint && self.admit_server(directory, checkpoint);
+        let servers = self.list_nearest_servers(self.context.get_scope(directory));
         let is_final = |(reply, _, checkpoint): &(QueryReply, Voucher, RosterVersion)| {
             reply.coverage == Coverage::Current && is_admitted(*checkpoint)
         };
-        let (server, (reply, voucher, checkpoint)) =
-            hedger.call_any(self.list_nearest_servers(), &request, timing, is_final).await?;
+        let (server, (reply, voucher, checkpoint)) = hedger.call_any(servers, &request, timing, is_final).await?;
         is_admitted(checkpoint).then_some(())?;
         self.context.add_vouched_records(&reply.heads, server, Some(&voucher)).await.ok()?;
         let page = CoveredPage { coverage: reply.coverage, end: reply.end };

@@ -10,6 +10,7 @@ mod lookups;
 mod polling;
 mod subscriptions;
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
@@ -21,6 +22,8 @@ use meshdrive_core::content::Availability;
 use meshdrive_core::environment::MonotonicTime;
 use meshdrive_core::ids::{DirectoryId, FileKey, NameHash, RosterVersion, ShardId};
 use meshdrive_core::interface::Consistency;
+use meshdrive_core::volumes::Scope;
+use parking_lot::Mutex;
 
 use self::coverage::CoverageMarks;
 pub use self::eviction::Eviction;
@@ -51,7 +54,7 @@ pub(crate) struct LaptopSource {
     marks: Arc<CoverageMarks>,
     poller: Arc<Poller>,
     lookups: Arc<LookupClient>,
-    is_caught_up: AtomicBool,
+    caught_up_scopes: Mutex<BTreeSet<Scope>>,
     /// The most heads that one page may have, so that the link carries it within a read's timeout.
     page_length: AtomicUsize,
 }
@@ -62,17 +65,19 @@ impl LaptopSource {
         let poller = Poller::start(context.clone(), feed, marks.clone());
         context.environment.spawn(lease_offers::request_lease_offers(context.clone(), poller.clone()));
         let lookups = LookupClient::new(context.clone(), poller.clone(), marks.clone(), availability);
-        let (is_caught_up, page_length) = (AtomicBool::new(false), AtomicUsize::new(MAX_PAGE_LENGTH));
-        let source = Arc::new(Self { context, marks, poller, lookups, is_caught_up, page_length });
-        source.context.environment.spawn(source.clone().catch_up());
+        let (caught_up_scopes, page_length) = (Mutex::default(), AtomicUsize::new(MAX_PAGE_LENGTH));
+        let source = Arc::new(Self { context, marks, poller, lookups, caught_up_scopes, page_length });
+        let this = source.clone();
+        let tasks = async move { this.context.spawn_scope_tasks(|scope| this.clone().catch_up(scope)).await };
+        source.context.environment.spawn(tasks);
         source
     }
 
     /// Returns the result of `ask_servers`, or else of `read_stored`, and tries again until the read's deadline.
-    /// An `offline` read tries once.
+    /// An `offline` read tries once, and so does one of `shards` that are cut off.
     async fn retry_request<T, F: Future<Output = Option<T>>>(
         &self,
-        read: Read,
+        (shards, read): (&[ShardId], Read),
         ask_servers: impl Fn() -> F,
         read_stored: impl Fn() -> Option<T>,
     ) -> Result<T, ReadError> {
@@ -85,8 +90,8 @@ impl LaptopSource {
                 return Ok(result);
             }
             let remaining_time = environment.get_remaining_time(read.deadline);
-            if remaining_time.is_zero() || read.is_offline() {
-                return Err(self.describe_failure());
+            if remaining_time.is_zero() || read.is_offline() || shards.iter().any(|&it| self.context.is_cut_off(it)) {
+                return Err(self.describe_failure(shards));
             }
             let _ = environment.run_with_timeout(remaining_time.min(RETRY_INTERVAL), session_change).await;
         }
@@ -99,19 +104,19 @@ impl LaptopSource {
     async fn query_heads(&self, query: HeadQuery, read: Read, is_reply_pending: &AtomicBool) -> Option<CoveredPage> {
         let environment = &self.context.environment;
         let (start_time, timeout) = (environment.get_time(), environment.get_remaining_time(read.deadline));
-        let is_link_slow = self.is_link_slow();
+        let (is_link_slow, scope) = (self.is_link_slow(), self.context.get_scope(query.get_directory()));
         let is_receiving = || self.lookups.is_receiving((!is_link_slow).then_some(start_time));
         let reply =
             self.lookups.query_heads(query, read.is_latest(), is_link_slow.then_some(SLOW_PAGE_DURATION), timeout);
         let wait_for_disconnection = async {
             loop {
                 environment.sleep(RETRY_INTERVAL).await;
-                let is_connected = read.is_latest() || self.lookups.probe_servers().await || is_receiving();
+                let is_connected = read.is_latest() || self.lookups.probe_servers(scope).await || is_receiving();
                 is_reply_pending.store(is_connected, Ordering::Relaxed);
                 // The page itself can delay the probes, and its own first bytes, until the link's queue has drained.
                 let may_be_congested = !read.is_offline()
                     && environment.get_time() < start_time + MAX_QUEUE_DELAY
-                    && !self.poller.attachments.lock().list_sessions().is_empty();
+                    && !self.poller.attachments.lock().list_sessions(scope).is_empty();
                 if !is_connected && !may_be_congested {
                     return None;
                 }
@@ -149,17 +154,21 @@ impl LaptopSource {
             let may_be_old = read.is_offline() || !(read.is_latest() || is_connected);
             (coverage.satisfies(read) && may_be_old).then_some(CoveredPage { coverage, end: None })
         };
-        self.retry_request(read, ask_servers, read_mark).await
+        self.retry_request((&[self.context.get_shard(directory)], read), ask_servers, read_mark).await
     }
 
-    fn describe_failure(&self) -> ReadError {
-        let cause = match self.poller.attachments.lock().list_sessions().is_empty() {
-            true => "this laptop cannot reach a server",
-            false => "no server that has synced with a quorum answered this laptop",
+    fn describe_failure(&self, shards: &[ShardId]) -> ReadError {
+        let cut_off_shard = shards.iter().copied().find(|&shard| self.context.is_cut_off(shard));
+        let shard = cut_off_shard.or(shards.first().copied());
+        let scope = shard.map_or(Scope::HashShards, |shard| self.context.roster.get_roster().get_shard_scope(shard));
+        let cause = match (cut_off_shard, self.poller.attachments.lock().list_sessions(scope).is_empty()) {
+            (Some(shard), _) => self.context.describe_cut_off(shard),
+            (None, true) => "this laptop cannot reach a server".to_owned(),
+            (None, false) => "no server that has synced with a quorum answered this laptop".to_owned(),
         };
-        match self.is_caught_up.load(Ordering::Acquire) {
-            true => ReadError::Unavailable(cause.to_owned()),
-            false => ReadError::CatchingUp(cause.to_owned()),
+        match self.caught_up_scopes.lock().contains(&scope) {
+            true => ReadError::Unavailable(cause),
+            false => ReadError::CatchingUp(cause),
         }
     }
 }
@@ -172,13 +181,19 @@ impl HeadSource for LaptopSource {
         if file_keys.is_empty() {
             return Ok(());
         }
+        let shards = Vec::from_iter(file_keys.iter().map(|file_key| self.context.get_shard(file_key.directory)));
+        let mut keys_by_scope = BTreeMap::<Scope, Vec<FileKey>>::new();
+        for &file_key in &file_keys {
+            keys_by_scope.entry(self.context.get_scope(file_key.directory)).or_default().push(file_key);
+        }
+        let batches = Vec::from_iter(keys_by_scope.values().flat_map(|file_keys| file_keys.chunks(MAX_LOOKUP_LENGTH)));
         // The replies take effect through the marks.
         let ask_servers = || async {
-            join_all(file_keys.chunks(MAX_LOOKUP_LENGTH).map(|batch| self.lookups.start_lookup(batch))).await;
+            join_all(batches.iter().map(|batch| self.lookups.start_lookup(batch))).await;
             None
         };
         let read_marks = || file_keys.iter().all(|&file_key| self.get_coverage(file_key).satisfies(read)).then_some(());
-        self.retry_request(read, ask_servers, read_marks).await
+        self.retry_request((&shards, read), ask_servers, read_marks).await
     }
 
     fn needs_lookup(&self, file_key: FileKey) -> bool {
@@ -194,8 +209,8 @@ impl HeadSource for LaptopSource {
     ) -> Result<CoveredPage, ReadError> {
         let (environment, is_reply_pending) = (&self.context.environment, AtomicBool::new(false));
         let (start_time, length) = (environment.get_time(), limit.min(self.page_length.load(Ordering::Relaxed)));
-        let slow_duration =
-            SLOW_PAGE_DURATION * (1 + u32::from(read.is_latest())) + self.lookups.estimate_round_trip() * 2;
+        let round_trip = self.lookups.estimate_round_trip(self.context.get_scope(directory));
+        let slow_duration = SLOW_PAGE_DURATION * (1 + u32::from(read.is_latest())) + round_trip * 2;
         let wait_until_slow = async {
             environment.sleep(slow_duration).await;
             while length <= MIN_PAGE_LENGTH || !is_reply_pending.load(Ordering::Relaxed) {
@@ -222,7 +237,8 @@ impl HeadSource for LaptopSource {
     async fn refresh_directory_logs(&self, directory: DirectoryId, read: Read) -> Result<(), ReadError> {
         let is_reply_pending = AtomicBool::new(false);
         let ask_servers = || self.query_heads(HeadQuery::DirectoryLogs(directory), read, &is_reply_pending);
-        self.retry_request(read, ask_servers, || None).await.map(drop)
+        let shards = self.context.list_scope_shards(self.context.get_scope(directory));
+        self.retry_request((&shards, read), ask_servers, || None).await.map(drop)
     }
 
     async fn refresh_closures(&self, ranges: &[PartRange], read: Read) -> usize {
@@ -244,14 +260,24 @@ impl HeadSource for LaptopSource {
     /// A laptop's heads also advance when it looks up an old version, so its events come from its servers instead.
     fn handle_change(&self, _: FileKey, _: &Change) {}
 
-    async fn wait_for_feed(&self, tree: Option<DirectoryId>, deadline: MonotonicTime) -> Result<(), ReadError> {
+    async fn wait_for_feed(
+        &self,
+        scope: Scope,
+        tree: Option<DirectoryId>,
+        deadline: MonotonicTime,
+    ) -> Result<(), ReadError> {
         let (attachments, session_changes) = (&self.poller.attachments, &self.poller.session_changes);
-        let is_watching = || attachments.lock().is_watching(tree);
+        let (shards, is_watching) =
+            (self.context.list_scope_shards(scope), || attachments.lock().is_watching(scope, tree));
+        let has_synced_server = || attachments.lock().iterate_sync_states(scope).any(|is_synced| is_synced);
+        if !self.context.wait_unless_cut_off(&shards, (session_changes, deadline), has_synced_server).await {
+            return Err(self.describe_failure(&shards));
+        }
         if !is_watching() || attachments.lock().has_poll_without(tree) {
             self.poller.announce_trees();
         }
         if !self.context.wait_for_condition(session_changes, deadline, is_watching).await {
-            return Err(self.describe_failure());
+            return Err(self.describe_failure(&shards));
         }
         let standby_deadline = deadline.min(self.context.environment.get_time() + STANDBY_WATCH_TIMEOUT);
         self.context
@@ -261,9 +287,9 @@ impl HeadSource for LaptopSource {
         Ok(())
     }
 
-    async fn flush_feed(&self, deadline: MonotonicTime) -> bool {
-        let request = self.poller.request_flush();
-        let is_flushed = || self.poller.attachments.lock().delivered_sync_request >= request;
+    async fn flush_feed(&self, scope: Scope, deadline: MonotonicTime) -> bool {
+        let request = self.poller.request_flush(scope);
+        let is_flushed = || self.poller.attachments.lock().delivered_sync_requests.get(&scope) >= Some(&request);
         self.context.wait_for_condition(&self.poller.session_changes, deadline, is_flushed).await
     }
 
@@ -271,14 +297,16 @@ impl HeadSource for LaptopSource {
         self.confirm_since(checkpoint).await;
     }
 
-    fn list_unsynced_shards(&self) -> Vec<ShardId> {
-        if self.is_caught_up.load(Ordering::Acquire) {
+    fn list_unsynced_shards(&self, scope: Scope) -> Vec<ShardId> {
+        if self.caught_up_scopes.lock().contains(&scope) {
             return Vec::new();
         }
-        let attachments = self.poller.attachments.lock();
-        let fewest_shards = attachments.iterate_unsynced_shards().min_by_key(|shards| shards.len());
-        fewest_shards
-            .filter(|shards| !shards.is_empty())
-            .map_or_else(|| self.context.list_shards(), <[ShardId]>::to_vec)
+        let shards = self.context.list_scope_shards(scope);
+        self.poller
+            .attachments
+            .lock()
+            .select_unsynced(&shards)
+            .filter(|unsynced| !unsynced.is_empty())
+            .unwrap_or(shards)
     }
 }

@@ -3,6 +3,7 @@
 //! A reply is the push, and the next poll acknowledges it. So a lost push is sent again, and a sleeping laptop gets
 //! none.
 
+use std::collections::BTreeSet;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,18 +13,32 @@ use futures::future::{Either, select};
 use meshdrive_consensus::heads::HeadError;
 use meshdrive_core::ids::PeerId;
 use meshdrive_core::liveness::Liveness;
+use meshdrive_core::roster::Roster;
+use meshdrive_core::volumes::Scope;
 use parking_lot::Mutex;
 
 use super::attachments::{ATTACHMENT_COUNT, Attachments, Delivery};
 use super::coverage::CoverageMarks;
 use crate::gossip::change_feed::ChangeFeed;
 use crate::gossip::context::Context;
-use crate::gossip::messages::{Coverage, POLL_HOLD_TIME, PollReply, SessionCursor};
+use crate::gossip::messages::{Coverage, LiveServers, POLL_HOLD_TIME, PollReply, SessionCursor};
+use crate::gossip::scopes::has_quorum;
 
 /// How late a reply may be, besides the round trips.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(1);
 /// Mean time between a task's attempts while it has no server.
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(500);
+
+/// Returns the scopes whose new records a server with `view` may miss. It needs a quorum of each shard, or for the hash
+/// shards more than half of all servers.
+fn list_isolated_scopes(roster: &Roster, view: &LiveServers) -> BTreeSet<Scope> {
+    let has_majority = view.len() * 2 > roster.iterate_servers().count();
+    let is_reached = |&scope: &Scope| {
+        has_majority && scope == Scope::HashShards
+            || roster.iterate_scope_shards(scope).all(|shard| has_quorum(roster, shard, |it| view.contains_key(&it)))
+    };
+    roster.iterate_scopes().filter(|scope| !is_reached(scope)).collect()
+}
 
 pub(super) struct Poller {
     context: Arc<Context>,
@@ -53,9 +68,9 @@ impl Poller {
         self.tree_additions.notify(usize::MAX);
     }
 
-    /// Makes every task poll again with a new [`crate::gossip::messages::Poll::sync_request`], which it returns.
-    pub fn request_flush(&self) -> u64 {
-        let request = self.attachments.lock().generate_flush_request();
+    /// Makes every task poll again with a new request for a sync of `scope`, which it returns.
+    pub fn request_flush(&self, scope: Scope) -> u64 {
+        let request = self.attachments.lock().generate_flush_request(scope);
         self.tree_additions.notify(usize::MAX);
         request
     }
@@ -65,7 +80,9 @@ impl Poller {
         let topology = self.context.liveness.get_topology();
         let mut attachments = self.attachments.lock();
         let is_useful = match current {
-            Some(server) => topology.home_servers.contains(&server) || !attachments.has_synced_server(current),
+            Some(server) => {
+                topology.home_servers.contains(&server) || !attachments.has_synced_server(Scope::HashShards, current)
+            }
             None => attachments.is_sync_overdue(self.context.environment.get_time()),
         };
         topology.is_home_well_connected || task_index < topology.home_servers.len().max(1) || is_useful
@@ -147,24 +164,21 @@ impl Poller {
             liveness.suspicions.add_suspect(suspect, remaining_time, environment.get_time());
         }
         self.store_changes(server, &reply).await?;
-        let server_count = liveness.get_topology().monitor_ranking.len();
-        let is_in_minority = reply.live_servers.as_ref().map(|view| view.len() * 2 <= server_count);
+        let roster = self.context.roster.get_roster();
+        let isolated_scopes = reply.live_servers.as_ref().map(|view| list_isolated_scopes(&roster, view));
         if let Some(view) = reply.live_servers.take()
             && let Some(&boot_id) = view.get(&server)
         {
             liveness.record_contact(server, boot_id, Some(view));
         }
         let get_state =
-            |cursor: SessionCursor| (cursor.session_id, cursor.unsynced_shard_count, cursor.completed_sync_request);
+            |it: SessionCursor| (it.session_id, it.shard_count, it.unsynced_shard_count, it.completed_request_sum);
         let is_session_unchanged = poll.may_hold && poll.cursor.map(get_state) == Some(get_state(reply.cursor));
         let mut attachments = self.attachments.lock();
-        let delivery = attachments.record_reply(server, poll, reply, is_in_minority);
-        let has_gap = matches!(delivery, Delivery::Gap);
-        match delivery {
-            Delivery::Changes(changes) => changes.iter().for_each(|change| self.feed.push_change(change)),
-            Delivery::Gap => self.feed.end_streams(),
-        }
-        if has_gap || !is_session_unchanged {
+        let Delivery { changes, gaps } = attachments.record_reply(&roster, server, (poll, reply), isolated_scopes);
+        gaps.iter().for_each(|&scope| self.feed.end_scope_streams(&roster, scope));
+        changes.iter().for_each(|change| self.feed.push_change(change));
+        if !gaps.is_empty() || !is_session_unchanged {
             self.session_changes.notify(usize::MAX);
         }
         Ok(())

@@ -8,9 +8,9 @@ use std::time::Duration;
 use meshdrive_core::backoff::Backoff;
 use meshdrive_core::entry::{Entry, EntryKind};
 use meshdrive_core::environment::{MonotonicTime, Table, WriteBatch};
-use meshdrive_core::ids::{BootId, DirectoryId, FileKey, Version};
+use meshdrive_core::ids::{BootId, FileKey, Version};
 use meshdrive_core::interface::Consistency;
-use meshdrive_core::path::MAX_PATH_BYTES;
+use meshdrive_core::path::{MAX_PATH_BYTES, fold_name};
 use meshdrive_core::record::{LogId, RecordKind};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -164,23 +164,22 @@ impl EventPublisher {
     /// Queues the committed `intents` behind their files' own changes, which show the versions that the streams lack.
     /// A laptop's heads may be ahead of its feed.
     fn queue_intents(&self, intents: Vec<(FileKey, Version)>) {
-        if intents.is_empty() {
-            return;
-        }
+        let Some(&(first_key, _)) = intents.first() else { return };
+        let scope = self.metadata_reader.context.get_scope(first_key.directory);
         let (metadata_reader, environment) = (self.metadata_reader.clone(), &self.metadata_reader.context.environment);
         let deadline = environment.get_time() + HISTORY_TIMEOUT;
         environment.spawn(async move {
-            if metadata_reader.source.flush_feed(deadline).await {
+            if metadata_reader.source.flush_feed(scope, deadline).await {
                 metadata_reader.feed.push_item(|| FeedItem::CommittedIntents(intents));
             } else {
-                metadata_reader.feed.end_streams();
+                metadata_reader.feed.end_scope_streams(&metadata_reader.context.roster.get_roster(), scope);
             }
         });
     }
 
     fn add_backlog(self: &Arc<Self>, file_key: FileKey, mut backlog: Backlog) {
         let environment = &self.metadata_reader.context.environment;
-        if file_key.directory == DirectoryId::INTERNAL || backlog.is_empty() {
+        if file_key.is_internal() || backlog.is_empty() {
             return;
         }
         backlog.last_change_time = environment.get_time();
@@ -228,6 +227,16 @@ impl EventPublisher {
         self.metadata_reader.context.environment.database.get_value(PUBLICATIONS, &file_key.to_bytes())
     }
 
+    /// Returns whether any path of `file_key`, which never leaves or enters a volume, may start with the folded `prefix`.
+    fn may_have_prefix(&self, file_key: FileKey, prefix: &str) -> bool {
+        let roster = self.metadata_reader.context.roster.get_roster();
+        match roster.get_directory_volume(file_key.directory) {
+            Some(volume) => is_concerned(prefix, &fold_name(&volume.name)),
+            None => (prefix.split_once('/'))
+                .is_none_or(|(name, _)| roster.iterate_volumes().all(|volume| fold_name(&volume.name) != name)),
+        }
+    }
+
     fn begin_step(&self) -> Read {
         Read::begin(&self.metadata_reader.context.environment, build_step_policy())
     }
@@ -246,7 +255,7 @@ impl EventPublisher {
         // The versions that the heads have skipped may have been saved at any earlier path of the directory.
         let has_unknown_paths = path.has_moved
             && backlog.has_skipped_versions()
-            && feed.has_event_stream(backlog.added_watcher_count, |_| true);
+            && feed.has_event_stream(backlog.added_watcher_count, |prefix| self.may_have_prefix(file_key, prefix));
         if feed.list_visibilities(&path.scope).is_empty() && !has_unknown_paths {
             return backlog.discard_versions();
         }
@@ -269,7 +278,8 @@ impl EventPublisher {
             return;
         } else {
             feed.end_tree_streams(&path.scope);
-            feed.end_event_streams(backlog.added_watcher_count, |_| has_unknown_paths);
+            let may_need_file = |prefix: &str| has_unknown_paths && self.may_have_prefix(file_key, prefix);
+            feed.end_event_streams(backlog.added_watcher_count, may_need_file);
             return backlog.discard_versions();
         }
         if backlog.entries.len() != known_count {
@@ -405,7 +415,7 @@ impl EventPublisher {
                 feed.end_event_streams(added_count, |prefix| is_concerned(prefix, &replaced_path));
                 backlog.discard_versions();
             } else {
-                feed.end_event_streams(added_count, |_| true);
+                feed.end_event_streams(added_count, |prefix| self.may_have_prefix(file_key, prefix));
             }
         }
         path

@@ -12,6 +12,7 @@ use meshdrive_core::disk_mutex::DiskMutex;
 use meshdrive_core::entry::Entry;
 use meshdrive_core::ids::{BootId, DirectoryId, FileKey, NameHash, PeerId, RosterVersion, Slot};
 use meshdrive_core::record::LogId;
+use meshdrive_core::volumes::Scope;
 
 use super::quorum_sync::{QuorumSync, Round, SYNC_TIMEOUT};
 use super::session::{SESSION_TIMEOUT, Session};
@@ -61,7 +62,7 @@ impl LaptopService {
         let required_round = match state.required_rounds.get(&laptop) {
             Some(&(known_boot_id, round)) if known_boot_id == boot_id => round,
             _ => {
-                let round = self.sync.request_round();
+                let round = self.sync.request_round(None);
                 state.required_rounds.insert(laptop, (boot_id, round));
                 state.sessions.remove(&laptop);
                 round
@@ -165,11 +166,13 @@ impl LaptopService {
         let required_round = self.access_session(laptop, request.boot_id, |_, round| round);
         let shards = match request.query {
             HeadQuery::Page { directory, .. } => vec![self.context.get_shard(directory)],
-            HeadQuery::DirectoryLogs(_) => self.context.list_shards(),
+            HeadQuery::DirectoryLogs(directory) => self.context.list_scope_shards(self.context.get_scope(directory)),
         };
         let coverage = if !request.is_latest {
             self.sync.get_joint_coverage(&shards, required_round)
-        } else if consensus.recovery.sync_shards(&shards, SYNC_TIMEOUT).await.len() == shards.len() {
+        } else if !shards.iter().any(|&shard| self.context.is_cut_off(shard))
+            && consensus.recovery.sync_shards(&shards, SYNC_TIMEOUT).await.len() == shards.len()
+        {
             Coverage::Current
         } else {
             Coverage::Unknown
@@ -228,10 +231,13 @@ impl LaptopService {
         self.drop_outdated_session(laptop);
         let (required_round, mut reply) = self.access_session(laptop, poll.boot_id, |session, round| {
             session.apply_poll(&poll);
-            if poll.sync_request > session.sync_request.0 {
-                session.sync_request = (poll.sync_request, self.sync.request_round());
+            for scope in self.context.roster.get_roster().iterate_scopes() {
+                let known_request = session.sync_requests.get(&scope).map_or(0, |&(request, _)| request);
+                if let Some(&request) = poll.sync_requests.get(&scope).filter(|&&request| request > known_request) {
+                    session.sync_requests.insert(scope, (request, self.sync.request_round(Some(scope))));
+                }
             }
-            (round, self.build_reply(session, round, poll.cursor))
+            (round, self.build_reply(session, round, &poll))
         });
         let (batch_deadline, hold_deadline) = (start_time + STANDBY_BATCH_INTERVAL, start_time + POLL_HOLD_TIME);
         let is_empty = |reply: &PollReply| Some(reply.cursor) == poll.cursor;
@@ -250,7 +256,7 @@ impl LaptopService {
                 if poll.is_standby && now < batch_deadline && session.has_only_watched_changes() {
                     (listeners, batch_deadline)
                 } else {
-                    reply = self.build_reply(session, required_round, poll.cursor);
+                    reply = self.build_reply(session, required_round, &poll);
                     if !is_empty(&reply) || now >= hold_deadline {
                         break;
                     }
@@ -262,18 +268,24 @@ impl LaptopService {
         PollReply { lease_offer: consensus.roster_lease.create_offer(start_time), ..reply }
     }
 
-    fn build_reply(&self, session: &Session, required_round: Round, known_cursor: Option<SessionCursor>) -> PollReply {
+    fn build_reply(&self, session: &Session, required_round: Round, poll: &Poll) -> PollReply {
         let (changes, change_count) = session.read_changes();
-        let unsynced_shards = self.sync.list_unsynced_shards(required_round);
+        let roster = self.context.roster.get_roster();
+        let unsynced_shards =
+            self.sync.select_unsynced(roster.iterate_file_shards().map(|(shard, _)| shard), required_round);
         let liveness_revision = self.context.liveness.get_view_revision();
-        let has_view = known_cursor
+        let has_view = poll
+            .cursor
             .is_some_and(|cursor| (cursor.session_id, cursor.liveness_revision) == (session.id, liveness_revision));
         let unsynced_shard_count = unsynced_shards.len();
-        let (sync_request, round) = session.sync_request;
-        let is_sync_delivered = sync_request > 0
-            && changes.len() == session.count_queued_changes()
-            && self.sync.list_unsynced_shards(round).is_empty();
-        let completed_sync_request = if is_sync_delivered { sync_request } else { 0 };
+        let is_delivered = |&(&scope, &(_, round)): &(&Scope, &(u64, Round))| {
+            changes.len() == session.count_queued_changes() && self.sync.list_unsynced_shards(scope, round).is_empty()
+        };
+        let completed = session.sync_requests.iter().filter(is_delivered);
+        let mut completed_sync_requests =
+            BTreeMap::from_iter(completed.map(|(&scope, &(request, _))| (scope, request)));
+        let completed_request_sum = completed_sync_requests.values().copied().fold(0, u64::wrapping_add);
+        completed_sync_requests.retain(|_, _| !poll.sync_requests.is_empty());
         let suspicions = &self.context.liveness.suspicions;
         PollReply {
             cursor: SessionCursor {
@@ -281,14 +293,16 @@ impl LaptopService {
                 change_count,
                 liveness_revision,
                 suspicion_revision: suspicions.get_revision(),
+                shard_count: roster.shards.len(),
                 unsynced_shard_count,
-                completed_sync_request,
+                completed_request_sum,
                 leased_key_version: self.context.consensus.roster_lease.get_key_version(),
             },
             changes,
             live_servers: (!has_view).then(|| self.context.liveness.get_view()),
             suspects: suspicions.list_suspects(self.context.environment.get_time()),
             unsynced_shards,
+            completed_sync_requests,
             lease_offer: None,
         }
     }

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use meshdrive_core::environment::{MonotonicTime, wait_until};
 use meshdrive_core::ids::{DirectoryId, FileKey, NameHash, RosterVersion, ShardId};
+use meshdrive_core::volumes::Scope;
 
 pub(crate) use self::laptop_service::LaptopService;
 pub(crate) use self::quorum_sync::{FIRST_ROUND, QuorumSync};
@@ -30,9 +31,8 @@ pub(crate) struct ServerSource {
 
 impl ServerSource {
     pub fn start(context: Arc<Context>, feed: Arc<ChangeFeed>) -> Arc<Self> {
-        let sync = QuorumSync::new(context.clone());
+        let sync = QuorumSync::start(context.clone(), feed.clone());
         let laptop_service = LaptopService::start(context.clone(), sync.clone());
-        context.environment.spawn(sync.clone().run_rounds());
         context.serve_outcomes();
         anti_entropy::start_anti_entropy(&context);
         Arc::new(Self { context, feed, sync, laptop_service })
@@ -42,17 +42,17 @@ impl ServerSource {
     async fn wait_for_shards(&self, shards: &[ShardId], read: Read) -> Result<Coverage, ReadError> {
         let get_coverage = || self.sync.get_joint_coverage(shards, FIRST_ROUND);
         if !read.is_offline() {
-            self.context
-                .wait_for_condition(&self.sync.progress, read.deadline, || get_coverage().satisfies(read))
-                .await;
+            let is_satisfied = || get_coverage().satisfies(read);
+            self.context.wait_unless_cut_off(shards, (&self.sync.progress, read.deadline), is_satisfied).await;
         }
-        Some(get_coverage()).filter(|coverage| coverage.satisfies(read)).ok_or_else(|| self.describe_catch_up())
+        Some(get_coverage()).filter(|coverage| coverage.satisfies(read)).ok_or_else(|| self.describe_catch_up(shards))
     }
 
     async fn refresh_shards(&self, shards: &[ShardId], read: Read) -> Result<Coverage, ReadError> {
         if !read.is_latest() {
             return self.wait_for_shards(shards, read).await;
         }
+        shards.iter().try_for_each(|&shard| self.context.check_reachable(shard))?;
         let timeout = self.context.environment.get_remaining_time(read.deadline);
         let synced_shards = self.context.consensus.recovery.sync_shards(shards, timeout).await;
         match shards.iter().find(|shard| !synced_shards.contains(shard)) {
@@ -61,9 +61,12 @@ impl ServerSource {
         }
     }
 
-    fn describe_catch_up(&self) -> ReadError {
-        let shard_count = self.list_unsynced_shards().len();
-        ReadError::CatchingUp(format!("this server has not synced {shard_count} shards with a quorum since it started"))
+    fn describe_catch_up(&self, shards: &[ShardId]) -> ReadError {
+        let shards = self.sync.select_unsynced(shards.iter().copied(), FIRST_ROUND);
+        ReadError::CatchingUp(match shards.iter().find(|&&shard| self.context.is_cut_off(shard)) {
+            Some(&shard) => self.context.describe_cut_off(shard),
+            None => format!("this server has not synced {} shards with a quorum since it started", shards.len()),
+        })
     }
 }
 
@@ -86,8 +89,8 @@ impl HeadSource for ServerSource {
         Ok(CoveredPage { coverage, end: None })
     }
 
-    async fn refresh_directory_logs(&self, _: DirectoryId, read: Read) -> Result<(), ReadError> {
-        self.refresh_shards(&self.context.list_shards(), read).await.map(drop)
+    async fn refresh_directory_logs(&self, directory: DirectoryId, read: Read) -> Result<(), ReadError> {
+        self.refresh_shards(&self.context.list_scope_shards(self.context.get_scope(directory)), read).await.map(drop)
     }
 
     /// A server asks the acceptors directly.
@@ -109,26 +112,35 @@ impl HeadSource for ServerSource {
     fn handle_change(&self, file_key: FileKey, change: &Change) {
         self.laptop_service.push_change(file_key, change);
         self.feed.widen_watchers(change);
-        self.feed.push_change(change);
+        // Before the sync, a change may be older than what this peer has shown: its disk may have been empty.
+        if self.sync.has_synced_scope(self.context.get_scope(file_key.directory)) {
+            self.feed.push_change(change);
+        }
     }
 
-    async fn wait_for_feed(&self, _: Option<DirectoryId>, deadline: MonotonicTime) -> Result<(), ReadError> {
-        let is_synced = || self.list_unsynced_shards().is_empty();
-        let has_synced = self.context.wait_for_condition(&self.sync.progress, deadline, is_synced).await;
-        has_synced.then_some(()).ok_or_else(|| self.describe_catch_up())
+    async fn wait_for_feed(
+        &self,
+        scope: Scope,
+        _: Option<DirectoryId>,
+        deadline: MonotonicTime,
+    ) -> Result<(), ReadError> {
+        let (shards, is_synced) = (self.context.list_scope_shards(scope), || self.sync.has_synced_scope(scope));
+        let has_synced = self.context.wait_unless_cut_off(&shards, (&self.sync.progress, deadline), is_synced).await;
+        has_synced.then_some(()).ok_or_else(|| self.describe_catch_up(&shards))
     }
 
     /// Each change of a server's heads enters its feed at once.
-    async fn flush_feed(&self, _: MonotonicTime) -> bool {
+    async fn flush_feed(&self, _: Scope, _: MonotonicTime) -> bool {
         true
     }
 
     async fn sync_stored_heads(&self, _: RosterVersion) {
-        let round = self.sync.request_round();
-        wait_until(&self.sync.progress, || self.sync.list_unsynced_shards(round).is_empty().then_some(())).await;
+        let round = self.sync.request_round(Some(Scope::HashShards));
+        let is_synced = || self.sync.list_unsynced_shards(Scope::HashShards, round).is_empty().then_some(());
+        wait_until(&self.sync.progress, is_synced).await;
     }
 
-    fn list_unsynced_shards(&self) -> Vec<ShardId> {
-        self.sync.list_unsynced_shards(FIRST_ROUND)
+    fn list_unsynced_shards(&self, scope: Scope) -> Vec<ShardId> {
+        self.sync.list_unsynced_shards(scope, FIRST_ROUND)
     }
 }

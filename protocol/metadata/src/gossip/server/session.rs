@@ -7,6 +7,7 @@ use event_listener::Event;
 use meshdrive_core::certificate::CertifiedRecord;
 use meshdrive_core::environment::MonotonicTime;
 use meshdrive_core::ids::{DirectoryId, FileKey, Slot};
+use meshdrive_core::volumes::Scope;
 
 use super::quorum_sync::Round;
 use crate::gossip::messages::{ByteBudget, Change, MAX_WATCHED_TREES, Poll, SUBSCRIPTION_LIFETIME, SessionId};
@@ -30,8 +31,8 @@ pub(super) struct Session {
     pub last_request_time: MonotonicTime,
     pub poll_sequence: u64,
     pub watched_trees: BTreeSet<DirectoryId>,
-    /// The highest [`Poll::sync_request`], and the first round that began after it.
-    pub sync_request: (u64, Round),
+    /// The highest of the [`Poll::sync_requests`] for each scope, and the first round that began after it.
+    pub sync_requests: BTreeMap<Scope, (u64, Round)>,
     /// Wakes the poll that the server holds.
     pub updates: Event,
     subscriptions: BTreeMap<FileKey, Subscription>,
@@ -49,7 +50,7 @@ impl Session {
             last_request_time: MonotonicTime::ZERO,
             poll_sequence: 0,
             watched_trees: BTreeSet::new(),
-            sync_request: (0, 0),
+            sync_requests: BTreeMap::new(),
             updates: Event::new(),
             subscriptions: BTreeMap::new(),
             acknowledged_count: 0,

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use meshdrive_core::ids::ShardId;
 use meshdrive_core::interface::{DriveError, DriveResult, VersionInfo, WriteOptions};
 use meshdrive_core::path::DrivePath;
 use meshdrive_core::record::LogId;
@@ -58,6 +59,7 @@ impl Namespace {
                 false => self.begin_write(path, base_rule, options).await,
             };
         };
+        self.check_same_volume(primary.get_path(), path)?;
         let (parent, name) = split_path(path)?;
         let is_saved = earlier_parts.iter().any(PendingWrite::is_saved);
         let folded_parent = parent.fold();
@@ -132,7 +134,7 @@ impl Namespace {
         mut creation: DirectoryCreation,
         primary: Option<&PendingWrite<'_>>,
     ) -> DriveResult<PendingWrite<'_>> {
-        self.check_writer_role(options.timeout).await?;
+        self.check_write(path, options.timeout).await?;
         self.prefetch_path(path, options.timeout);
         let mut deadline = None;
         loop {
@@ -216,6 +218,8 @@ impl Namespace {
         } else if !path.has_parent() {
             let proposal = match creation {
                 DirectoryCreation::InOrder => None,
+                // No intent in a volume may depend on its root entry, which is in another scope.
+                _ if self.find_volume(&location.path).is_some_and(|volume| !self.has_volume_root(volume.root)) => None,
                 _ => self.propose_directories(&path, options.timeout).await?,
             };
             let directory;
@@ -257,10 +261,18 @@ impl Namespace {
         }
     }
 
+    /// Refuses a write to `path` that the acceptors would refuse in any state of its log.
+    pub(crate) async fn check_write(&self, path: &DrivePath, timeout: Duration) -> DriveResult<()> {
+        self.check_writer_role(timeout).await?;
+        self.check_volume_write(path, timeout).await
+    }
+
     /// Refuses a reader before it uploads anything. The acceptors enforce the role.
     pub(crate) async fn check_writer_role(&self, timeout: Duration) -> DriveResult<()> {
         let roster = self.roster.get_roster();
-        if roster.get_role_at(self.environment.peer_id, roster.version) == Some(Role::Reader) {
+        if roster.get_role_at(self.environment.peer_id, roster.version) == Some(Role::Reader)
+            && !self.metadata_reader.context.is_cut_off(ShardId::ROSTER)
+        {
             // A promotion may not have arrived yet. Without a quorum the local roster decides.
             _ = self.consensus.reader.read_latest(LogId::Roster, timeout).await;
         }

@@ -1,6 +1,7 @@
 //! Stores what the retry of a request, through any peer, needs to know of its earlier calls.
 //!
-//! The idempotency key and the path select an internal log. Each note is a version whose sealed manifest has it as its name.
+//! The idempotency key and the path select an internal log of the path's volume.
+//! Each note is a version whose sealed manifest has it as its name.
 
 use std::time::Duration;
 
@@ -97,7 +98,9 @@ impl Namespace {
     fn locate_notes(&self, kind: &'static str, path: &DrivePath, options: &WriteOptions) -> DriveResult<Location> {
         let member = self.roster.get_roster().get_peer(self.environment.peer_id).map(|peer| peer.member);
         let hash = self.get_naming_key()?.hash_value(kind, &(member, &options.idempotency_key, path.fold()));
-        let file_key = FileKey { directory: DirectoryId::INTERNAL, name_hash: NameHash(truncate_hash(hash)) };
+        let top = self.find_volume(path).map_or(DirectoryId::ROOT, |volume| DirectoryId::for_volume_root(volume.id));
+        let file_key = FileKey { directory: top.get_internal_directory(), name_hash: NameHash(truncate_hash(hash)) };
+        self.check_reachable(file_key)?;
         Ok(locate_internal_log(file_key, path.clone()))
     }
 }

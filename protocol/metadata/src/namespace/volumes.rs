@@ -1,0 +1,79 @@
+//! The boundaries of volumes: a root entry never changes, and no transaction has parts on both sides.
+//!
+//! The acceptors enforce both. These checks refuse a call before it uploads anything, and without any quorum.
+
+use std::time::Duration;
+
+use meshdrive_core::ids::FileKey;
+use meshdrive_core::interface::{DriveError, DriveResult};
+use meshdrive_core::path::DrivePath;
+use meshdrive_core::record::LogId;
+use meshdrive_core::volumes::Volume;
+
+use crate::namespace::errors::convert_read_error;
+use crate::namespace::{Namespace, PendingWrite};
+
+fn build_crossing_error(first: &DrivePath, second: &DrivePath) -> DriveError {
+    DriveError::CrossesVolumes(format!(
+        "a volume's boundary is between {:?} and {:?}, and no move or file set crosses it; copy and delete instead",
+        first.as_str(),
+        second.as_str()
+    ))
+}
+
+/// Fails unless the logs of all `writes` are in one volume, or in none.
+pub(crate) fn check_transaction_volume(writes: &[PendingWrite<'_>]) -> DriveResult<()> {
+    let get_volume_id = |write: &PendingWrite<'_>| write.get_file_key().directory.get_volume_id();
+    match writes.iter().find(|write| get_volume_id(write) != get_volume_id(&writes[0])) {
+        Some(other) => Err(build_crossing_error(writes[0].get_path(), other.get_path())),
+        None => Ok(()),
+    }
+}
+
+impl Namespace {
+    /// Returns the volume that the first name of `path` names, unless another write took that name during its creation.
+    pub(crate) fn find_volume(&self, path: &DrivePath) -> Option<Volume> {
+        let volume = self.roster.get_roster().find_path_volume(path)?.clone();
+        let head = self.heads.get_head(LogId::File(volume.root));
+        head.is_none_or(|head| head.entry.as_ref().is_none_or(|entry| entry.is_volume_root())).then_some(volume)
+    }
+
+    /// Returns whether this peer has the root entry of a volume in the log `file_key`.
+    pub(crate) fn has_volume_root(&self, file_key: FileKey) -> bool {
+        self.metadata_reader.context.has_volume_root(file_key)
+    }
+
+    /// Returns whether `path` is the existing root directory of a volume.
+    pub(crate) async fn is_volume_root(&self, path: &DrivePath, timeout: Duration) -> bool {
+        match self.find_volume(path).filter(|volume| !volume.is_deleted && path.iterate_names().count() == 1) {
+            Some(volume) => self.metadata_reader.find_volume_root(volume.root, timeout).await,
+            None => false,
+        }
+    }
+
+    /// Refuses a write to the root entry of a volume, or into a deleted volume.
+    pub(crate) async fn check_volume_write(&self, path: &DrivePath, timeout: Duration) -> DriveResult<()> {
+        if let Some(Volume { name, is_deleted: true, .. }) = self.find_volume(path) {
+            return Err(DriveError::InvalidRequest(format!("{name:?} is the reserved name of a deleted volume")));
+        }
+        match self.is_volume_root(path, timeout).await {
+            true => Err(DriveError::InvalidRequest(format!(
+                "{:?} is the root directory of a volume, which cannot be changed, moved, locked or removed",
+                path.as_str()
+            ))),
+            false => Ok(()),
+        }
+    }
+
+    /// Fails unless `first` and `second` are in one volume, or in none.
+    pub(crate) fn check_same_volume(&self, first: &DrivePath, second: &DrivePath) -> DriveResult<()> {
+        let [first_id, second_id] = [first, second].map(|path| self.find_volume(path).map(|volume| volume.id));
+        if first_id == second_id { Ok(()) } else { Err(build_crossing_error(first, second)) }
+    }
+
+    /// Fails if the shard of `file_key` is cut off.
+    pub(crate) fn check_reachable(&self, file_key: FileKey) -> DriveResult<()> {
+        let context = &self.metadata_reader.context;
+        context.check_reachable(context.get_shard(file_key.directory)).map_err(convert_read_error)
+    }
+}
