@@ -43,6 +43,6 @@ pub use self::messages::ReadOutcome;
 pub use self::proposer::{AdmissionError, Commit, Departure, Proposer, QueueWait, SaveAdmission};
 pub use self::reader::{LogReader, PastEntries};
 pub(crate) use self::recovery::ReadinessSuspension;
-pub use self::recovery::Recovery;
+pub use self::recovery::{Recovery, SYNC_BACKOFF};
 pub(crate) use self::roster_lease::ROTATION_DELAY;
 pub use self::roster_lease::{ClockReading, LeaseOffer, RosterLease};

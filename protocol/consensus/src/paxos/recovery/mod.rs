@@ -34,7 +34,7 @@ use parking_lot::Mutex;
 use self::epoch_follower::EpochFollower;
 use self::epoch_planning::EpochRequests;
 pub use self::roster_finalization::ReadinessSuspension;
-pub use self::sync::MAX_CONCURRENT_COMPLETIONS;
+pub use self::sync::{MAX_CONCURRENT_COMPLETIONS, SYNC_BACKOFF};
 use crate::paxos::CollectionClock;
 use crate::paxos::acceptor::{Acceptor, is_acceptor};
 use crate::paxos::client::AcceptorClient;

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use futures::future::{join_all, select};
 use futures::{StreamExt, TryStreamExt, stream};
+use meshdrive_core::backoff::Backoff;
 use meshdrive_core::environment::wait_until;
 use meshdrive_core::ids::ShardId;
 use meshdrive_core::record::LogId;
@@ -26,6 +27,10 @@ pub const MAX_CONCURRENT_COMPLETIONS: usize = 64;
 const LINK_SYNC_DELAY_PER_SERVER: Duration = Duration::from_millis(100);
 /// It then waits this long for the tasks of the generations that have just become ready.
 const LINK_SYNC_BATCH_DELAY: Duration = Duration::from_millis(5);
+/// The queries for fewer shards take under 1 KB to each server.
+const MIN_CONGESTING_SHARD_COUNT: usize = 16;
+/// The pauses after consecutive syncs in which most shards have failed. Their queries may be what fills a slow uplink.
+pub const SYNC_BACKOFF: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(8));
 
 impl Recovery {
     /// Returns those of `shards` for which this peer now has every record that was certified before this call.
@@ -56,6 +61,7 @@ impl Recovery {
 
     /// Syncs all hash shards whenever this acceptor has become ready in a generation, and each one that begins an epoch.
     pub(super) async fn sync_links(self: Arc<Self>) {
+        let mut backoff = SYNC_BACKOFF;
         loop {
             let (request, roster) = (self.acceptor.link_syncs.requests.listen(), self.roster.get_roster());
             if self.list_unattested_shards().is_empty() {
@@ -67,10 +73,22 @@ impl Recovery {
             _ = self.environment.run_with_timeout(timeout, self.wait_for_catch_up(Scope::HashShards)).await;
             self.environment.sleep(LINK_SYNC_BATCH_DELAY).await;
             let shards = self.list_unattested_shards();
-            if self.sync_shards(&shards, STEP_TIMEOUT).await.len() < shards.len() {
+            let synced_count = self.sync_shards(&shards, STEP_TIMEOUT).await.len();
+            self.pause_after_sync(synced_count, shards.len(), &mut backoff).await;
+            if synced_count < shards.len() {
                 self.environment.sleep(timeout).await;
             }
         }
+    }
+
+    /// Lets the links drain if a sync has failed for most of many shards. A new roster ends the pause.
+    pub async fn pause_after_sync(&self, synced_count: usize, shard_count: usize, backoff: &mut Backoff) {
+        if synced_count * 2 >= shard_count || shard_count < MIN_CONGESTING_SHARD_COUNT {
+            *backoff = SYNC_BACKOFF;
+            return;
+        }
+        let roster_change = self.roster.wait_for_version(self.roster.get_roster().version + 1);
+        _ = self.environment.run_with_timeout(backoff.take_delay(), roster_change).await;
     }
 
     /// Returns when this acceptor has no shard of `scope` left to catch up on.

@@ -3,10 +3,13 @@
 //! Each scope has its own task, and all draw their numbers from one counter.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use event_listener::Event;
+use futures::future::select;
+use meshdrive_consensus::paxos::SYNC_BACKOFF;
 use meshdrive_core::disk_mutex::DiskMutex;
 use meshdrive_core::environment::{Table, WriteBatch, wait_until};
 use meshdrive_core::ids::ShardId;
@@ -125,6 +128,7 @@ impl QuorumSync {
             self.context.wait_for_acceptors(shard).await;
         }
         let list_due_shards = || Some(self.state.lock().list_due_shards(scope, &shards)).filter(|due| !due.is_empty());
+        let mut backoff = SYNC_BACKOFF;
         loop {
             let server_count = liveness.get_topology().monitor_ranking.len() as u32;
             if self.select_unsynced(shards.iter().copied(), FIRST_ROUND).len() == shards.len() {
@@ -139,7 +143,10 @@ impl QuorumSync {
                 continue;
             }
             let round = self.begin_round();
-            self.finish_round(scope, round, &consensus.recovery.sync_shards(&due_shards, SYNC_TIMEOUT).await);
+            let synced_shards = consensus.recovery.sync_shards(&due_shards, SYNC_TIMEOUT).await;
+            self.finish_round(scope, round, &synced_shards);
+            let pause = consensus.recovery.pause_after_sync(synced_shards.len(), due_shards.len(), &mut backoff);
+            select(pin!(pause), liveness.view_changes.listen()).await;
             environment.sleep(PAUSE_PER_SERVER * server_count).await;
         }
     }
