@@ -139,7 +139,7 @@ async fn events_announce_each_version_under_the_prefix() -> Result<()> {
 #[tokio::test]
 async fn events_follow_the_prefix_when_another_directory_takes_its_path() -> Result<()> {
     let (fleet, writer, laptop) = launch_small_fleet().await?;
-    writer.create("new/watched/first", "x").await?;
+    let entering = writer.create("new/watched/first", "x").await?;
     writer.create("top/watched/first", "x").await?;
     let mut streams = Vec::new();
     for client in [&laptop, &fleet.peers[1].client] {
@@ -161,8 +161,16 @@ async fn events_follow_the_prefix_when_another_directory_takes_its_path() -> Res
     writer.create("old/watched/second", "x").await?;
     let saved = writer.create("top/watched/third", "x").await?;
     for stream in &mut streams {
-        let event = tokio::time::timeout(LONG_TIMEOUT, stream.try_next()).await??.context("the stream ended")?;
-        assert_eq!((&event.path, &event.etag), (&saved.path, &saved.etag));
+        let mut read_event = async || {
+            let event = tokio::time::timeout(LONG_TIMEOUT, stream.try_next()).await??.context("the stream ended")?;
+            anyhow::Ok((event.path, event.etag))
+        };
+        let mut event = read_event().await?;
+        // A peer that gets this version only after its directory has entered the prefix must report it, once.
+        if event == ("top/watched/first".to_owned(), entering.etag.clone()) {
+            event = read_event().await?;
+        }
+        assert_eq!(event, (saved.path.clone(), saved.etag.clone()));
     }
     Ok(())
 }
