@@ -1,7 +1,7 @@
 #!/bin/bash
 # Measures one binary against the speed goals in docs/performance.md, and prints one line for each. It needs root and jq.
 # Usage: benchmarks/goals.sh [BINARY [STAGE...]]    where a stage is headline, faults, kinds, loaded, events or tree
-# SEED seeds the load.
+# SEED seeds the load. The logs of a run that fails or panics are kept, in a directory that its line names.
 # The load generator is always this tree's release build. The fleets run one at a time, and need 32 cores.
 set -euo pipefail
 
@@ -13,8 +13,15 @@ cd "$work_directory"
 
 # Runs the testbed's subcommand $2 with the remaining arguments, and writes its output to $1.log.
 run_testbed() {
-    timeout 90 "$release_directory/meshdrive-testbed" "$2" --binary "$binary" --seed "${SEED:-1}" --output "$1" \
-        "${@:3}" &> "$1.log" || echo "$1: exit status $?. $(tail -n 1 "$1.log" | cut -c 1-120)"
+    local status=0 log_directory
+    timeout 180 "$release_directory/meshdrive-testbed" "$2" --binary "$binary" --seed "${SEED:-1}" --output "$1" \
+        "${@:3}" &> "$1.log" || status=$?
+    if grep --recursive --no-messages --include '*.log' --max-count 1 --after-context 1 'panicked at' "$1.log" "$1" ||
+        [ "$status" != 0 ]; then
+        log_directory=$(mktemp --directory --tmpdir "meshdrive-$1-logs.XXXXXX")
+        find . -path "./$1[./]*" -name '*.log' -exec cp --parents --target-directory "$log_directory" {} +
+        echo "$1: exit status $status, logs in $log_directory. $(tail -n 1 "$1.log" | cut -c 1-120)"
+    fi
     # Otherwise the writeback of this fleet's data would delay the syncs of the next.
     rm -rf --one-file-system "$1"
 }
@@ -36,7 +43,7 @@ run_bench() {
         | "\($name): \(join("; "))"' "$1.json"
 }
 
-export RUST_BACKTRACE=0
+export RUST_BACKTRACE=1 RUST_LIB_BACKTRACE=0
 sites=(--profile fibre --sites 6 --laptops 24)
 fleet=("${sites[@]}" --servers 18)
 small_files=("${fleet[@]}" --files 300 --size 64KiB --duration 15s)
