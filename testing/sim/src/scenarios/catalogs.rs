@@ -169,3 +169,68 @@ fn reads_after_a_search_do_not_go_backward_through_servers_that_lag() -> DriveRe
         Ok(())
     })
 }
+
+/// Returns the paths of one page of a search of the whole drive, and the cursor of the next.
+async fn find_page(cluster: &Cluster, cursor: Option<String>) -> DriveResult<(Vec<DrivePath>, Option<String>)> {
+    let (laptop, page) = (cluster.get_services(LAPTOP).unwrap(), PageRequest { cursor, limit: Some(2) });
+    let filter = "f*".parse::<NamePattern>()?.into();
+    let page = laptop.query_names(&DrivePath::ROOT, filter, page, ReadOptions::default()).await?;
+    Ok((page.entries.into_iter().map(|listed| listed.path).collect(), page.next_cursor))
+}
+
+/// Saves 12 files in `d0/e` to `d2/e`.
+async fn save_searched_files(cluster: &Cluster) -> DriveResult<Vec<VersionInfo>> {
+    let save_file =
+        async |index| save_bytes(cluster, &format!("d{}/e/f{index}", index % 3), WriteMode::Replace, 1).await;
+    stream::iter(0..12).then(save_file).try_collect().await
+}
+
+// A scan that exceeds its duration continues at a cursor in the same way.
+#[test]
+fn pages_of_a_search_show_the_tree_of_the_first_while_files_and_directories_move() -> DriveResult<()> {
+    let simulation = Simulation::new(1);
+    let cluster = start_cluster(&simulation);
+    let drive = cluster.get_services(SERVER).unwrap();
+    simulation.block_on(async {
+        let mut expected_paths = Vec::from_iter(save_searched_files(&cluster).await?.into_iter().map(|file| file.path));
+        let (mut paths, mut cursor) = find_page(&cluster, None).await?;
+        let mut round = 0;
+        while cursor.is_some() {
+            round += 1;
+            // This search also makes the catalog apply the previous round's changes.
+            let files = find_names(&cluster, "f*").await?;
+            assert_eq!(files.len(), expected_paths.len());
+            for (index, file) in files.iter().enumerate() {
+                let file = drive.get_info(&file.path, ReadOptions::default()).await?;
+                rename_file(&cluster, file, &format!("d{}/e/f{round}-{index}", index % 3)).await?;
+            }
+            for (from, to) in [("d0", "temporary"), ("d1", "d0"), ("temporary", "d1")] {
+                move_directory(&cluster, SERVER, from, to).await?;
+            }
+            let (page, next_cursor) = find_page(&cluster, cursor.clone()).await?;
+            assert_eq!(find_page(&cluster, cursor).await?.0, page, "a repeated request gets another page");
+            paths.extend(page);
+            cursor = next_cursor;
+        }
+        paths.sort();
+        expected_paths.sort();
+        assert_eq!(paths, expected_paths);
+        Ok(())
+    })
+}
+
+#[test]
+fn search_cursor_is_refused_once_its_server_has_restarted() -> DriveResult<()> {
+    let simulation = Simulation::new(1);
+    let cluster = start_cluster(&simulation);
+    simulation.block_on(save_searched_files(&cluster))?;
+    let (_, cursor) = simulation.block_on(find_page(&cluster, None))?;
+    for server in (0..5).map(PeerId) {
+        cluster.stop_peer(server, World::crash_peer);
+        cluster.start_peer(server);
+        simulation.run_for(DEFAULT_TIMEOUT);
+    }
+    let result = simulation.block_on(find_page(&cluster, cursor));
+    assert!(matches!(result, Err(DriveError::PathConflict(_))), "{result:?}");
+    Ok(())
+}

@@ -18,6 +18,11 @@ pub(super) const ITEM_PAGES: Table = Table(182);
 const MAX_PAGE_LENGTH: usize = 192;
 /// The key of a directory's last page.
 const LAST_HASH: NameHash = NameHash([u8::MAX; 16]);
+pub(super) const FIRST_HASH: NameHash = NameHash([0; 16]);
+
+pub(super) fn get_next_hash(hash: NameHash) -> Option<NameHash> {
+    Some(NameHash(u128::from_be_bytes(hash.0).checked_add(1)?.to_be_bytes()))
+}
 
 /// The sum of the versions of one log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -87,19 +92,12 @@ impl Catalog {
         row.map_or((Vec::new(), LAST_HASH), |(key, value)| (self.open_value(&value), get_last_hash(&key)))
     }
 
-    /// Returns the items of `directory` after the name hash `after`, page by page.
-    pub(super) fn iterate_pages(
-        &self,
-        directory: DirectoryId,
-        after: Option<NameHash>,
-    ) -> impl Iterator<Item = Vec<Item>> {
-        let get_successor = |hash: NameHash| Some(NameHash(u128::from_be_bytes(hash.0).checked_add(1)?.to_be_bytes()));
-        let mut next_hash = after.map_or(Some(NameHash([0; 16])), get_successor);
+    /// Returns the items of `directory`, page by page.
+    pub(super) fn iterate_pages(&self, directory: DirectoryId) -> impl Iterator<Item = Vec<Item>> {
+        let mut next_hash = Some(FIRST_HASH);
         std::iter::from_fn(move || {
-            let name_hash = next_hash?;
-            let (mut items, last_hash) = self.read_page(FileKey { directory, name_hash });
-            items.retain(|item| item.name_hash >= name_hash);
-            next_hash = get_successor(last_hash);
+            let (items, last_hash) = self.read_page(FileKey { directory, name_hash: next_hash? });
+            next_hash = get_next_hash(last_hash);
             Some(items)
         })
     }

@@ -8,6 +8,7 @@ mod collection;
 mod items;
 mod requests;
 mod search;
+mod snapshots;
 mod subtrees;
 mod updates;
 mod usage;
@@ -49,6 +50,8 @@ pub struct Catalog {
     key: SecretKey,
     /// Held while the tables are changed or scanned.
     table_lock: Mutex<()>,
+    /// They change only under `table_lock`.
+    snapshots: parking_lot::Mutex<snapshots::Snapshots>,
     query_permits: Semaphore,
     read_row_count: AtomicUsize,
 }
@@ -60,6 +63,7 @@ impl Catalog {
             key: namespace.roster.derive_local_key(ENCRYPTION_DOMAIN),
             namespace,
             table_lock: Mutex::default(),
+            snapshots: Default::default(),
             query_permits: Semaphore::new(MAX_CONCURRENT_QUERIES),
             read_row_count: 0.into(),
         });
@@ -111,6 +115,7 @@ impl Catalog {
     }
 
     async fn clear_tables(&self) {
+        *self.snapshots.lock() = Default::default();
         if self.namespace.heads.has_change_queue() {
             self.namespace.heads.disable_change_queue();
         }

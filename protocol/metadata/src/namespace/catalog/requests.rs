@@ -8,18 +8,18 @@ use bytes::Bytes;
 use meshdrive_core::environment::{Method, Priority, Request};
 use meshdrive_core::ids::{FileKey, PeerId, RosterVersion, Version};
 use meshdrive_core::interface::{
-    ChangeFilter, ChangeList, DriveError, DriveResult, FileId, FileKind, NameFilter, PageRequest, SearchResult,
-    TreeUsage,
+    ChangeFilter, ChangeList, DriveError, DriveResult, FileKind, NameFilter, PageRequest, SearchResult, TreeUsage,
 };
 use meshdrive_core::liveness::Liveness;
 use meshdrive_core::path::DrivePath;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::Catalog;
+use super::search::build_cursor_error;
+use super::{CATALOG_SERVER_COUNT, Catalog};
 use crate::namespace::Namespace;
 use crate::namespace::errors::{build_conflict, build_not_found, convert_read_error};
-use crate::namespace::reads::{MAX_PAGE_LENGTH, parse_page_request};
+use crate::namespace::reads::{BoundCursor, MAX_PAGE_LENGTH, parse_page_request};
 
 /// The versions that a server reads from the acceptors at once, for one page.
 pub(super) const MAX_CONCURRENT_READS: usize = 256;
@@ -34,9 +34,12 @@ const MAX_ANSWER_BYTES: usize = 16 << 20;
 /// Between the rounds of a query that has no other way to an answer.
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 
+/// Names a server, and the token of a scan that it has suspended.
+type SearchCursor = BoundCursor<u32, u64>;
+
 #[derive(Serialize, Deserialize)]
 enum Query {
-    Names { filter: NameFilter, has_deleted: bool, cursor: Option<FileKey>, limit: usize },
+    Names { filter: NameFilter, has_deleted: bool, token: Option<u64>, limit: usize },
     Changes { filter: ChangeFilter, limit: usize },
     Usage,
 }
@@ -111,16 +114,26 @@ impl Catalog {
         page: &PageRequest,
         timeout: Duration,
     ) -> DriveResult<SearchResult> {
-        let ((mut cursor, limit), mut entries) = (parse_page_request::<FileId>(page)?, Vec::new());
+        let ((mut cursor, limit), mut entries) = (parse_page_request::<SearchCursor>(page)?, Vec::new());
+        // A first page begins again if the server that has its snapshot fails.
+        let mut restart_count = if cursor.is_none() { CATALOG_SERVER_COUNT } else { 0 };
         loop {
-            let after = cursor.map(|file_id| file_id.0);
-            let query =
-                Query::Names { filter: filter.clone(), has_deleted, cursor: after, limit: limit - entries.len() };
-            let mut part: SearchResult = self.ask_servers(&QueryCatalog { path: path.clone(), query, timeout }).await?;
+            let (server, token) = cursor.map(|cursor| (PeerId(cursor.id), cursor.position)).unzip();
+            let query = Query::Names { filter: filter.clone(), has_deleted, token, limit: limit - entries.len() };
+            let servers = server.map_or_else(|| self.list_servers(), |server| vec![server]);
+            let request = QueryCatalog { path: path.clone(), query, timeout };
+            let mut part: SearchResult = match self.ask_servers(servers, &request).await {
+                Err(DriveError::Unavailable(_) | DriveError::PathConflict(_)) if server.is_some() => {
+                    restart_count = restart_count.checked_sub(1).ok_or_else(build_cursor_error)?;
+                    (cursor, entries) = (None, Vec::new());
+                    continue;
+                }
+                result => result?,
+            };
             entries.extend(part.entries.drain(..).filter(|listed| filter.matches_entry(listed)));
-            match &part.next_cursor {
-                Some(next_cursor) if entries.len() < limit => cursor = Some(next_cursor.parse()?),
-                _ => return Ok(SearchResult { entries, ..part }),
+            cursor = part.next_cursor.as_ref().and_then(|next_cursor| next_cursor.parse().ok());
+            if cursor.is_none() || entries.len() >= limit {
+                return Ok(SearchResult { entries, ..part });
             }
         }
     }
@@ -136,7 +149,8 @@ impl Catalog {
         let (limit, mut versions) = (limit.clamp(1, MAX_PAGE_LENGTH), Vec::new());
         loop {
             let query = Query::Changes { filter: filter.clone(), limit: limit - versions.len() };
-            let mut part: ChangeList = self.ask_servers(&QueryCatalog { path: path.clone(), query, timeout }).await?;
+            let mut part: ChangeList =
+                self.ask_servers(self.list_servers(), &QueryCatalog { path: path.clone(), query, timeout }).await?;
             versions.append(&mut part.versions);
             match &part.next_cursor {
                 Some(next_cursor) if versions.len() < limit => filter.cursor = Some(next_cursor.parse()?),
@@ -151,7 +165,7 @@ impl Catalog {
         let request = QueryCatalog { path: path.clone(), query: Query::Usage, timeout };
         let deadline = environment.get_time().saturating_add(timeout);
         loop {
-            match self.ask_servers(&request).await {
+            match self.ask_servers(self.list_servers(), &request).await {
                 Err(DriveError::Unavailable(_) | DriveError::CatchingUp(_) | DriveError::Overloaded(_))
                     if environment.get_remaining_time(deadline) > RETRY_INTERVAL =>
                 {
@@ -162,11 +176,14 @@ impl Catalog {
         }
     }
 
-    /// Asks each live server that has a catalog, the nearest first, until one answers.
-    async fn ask_servers<T: DeserializeOwned>(&self, request: &QueryCatalog) -> DriveResult<T> {
+    /// Asks each live one of `servers`, the nearest first, until one answers.
+    async fn ask_servers<T: DeserializeOwned>(
+        &self,
+        mut servers: Vec<PeerId>,
+        request: &QueryCatalog,
+    ) -> DriveResult<T> {
         let Namespace { environment, roster, metadata_reader, .. } = &*self.namespace;
         let (liveness, timeout) = (&*metadata_reader.context.liveness, request.timeout);
-        let mut servers = self.list_servers();
         let names = self.namespace.list_peer_names(servers.iter().copied()).join(", ");
         let mut error = DriveError::Unavailable(format!("no server that has the catalog is reachable: {names}"));
         servers.sort_by_cached_key(|&server| (server != environment.peer_id, roster.estimate_round_trip_time(server)));
@@ -223,35 +240,49 @@ impl Catalog {
             false => Err(DriveError::CatchingUp("it is being built".to_owned())),
         };
         check_scan()?;
-        // The sender may have seen any version that was decided before its request.
-        metadata_reader.sync_drive(timeout).await.map_err(convert_read_error)?;
+        let token = if let Query::Names { token, .. } = *query { token } else { None };
+        if token.is_none() {
+            // The sender may have seen any version that was decided before its request.
+            metadata_reader.sync_drive(timeout).await.map_err(convert_read_error)?;
+        }
         let guard =
             environment.run_with_timeout(timeout, self.table_lock.lock()).await.map_err(|_| build_overload_error())?;
         check_scan()?;
-        self.update_tables(timeout).await?;
-        let root = self.find_target(path)?.ok_or_else(|| build_not_found(path, None))?;
-        let is_file = root.item.as_ref().is_some_and(|item| item.kind == FileKind::File);
-        let (mut shown, is_deleted) = (ShownVersions::default(), !root.is_current);
+        if token.is_none() {
+            self.update_tables(timeout).await?;
+        }
+        let find_root = || self.find_target(path)?.ok_or_else(|| build_not_found(path, None));
+        let find_directory = |has_deleted: bool| match find_root()? {
+            root if !root.is_current && !has_deleted => Err(build_not_found(path, None)),
+            root if root.item.as_ref().is_some_and(|item| item.kind == FileKind::File) => {
+                Err(build_conflict(path, "is a file, not a directory"))
+            }
+            root => Ok(root),
+        };
+        let mut shown = ShownVersions::default();
         let deadline = environment.get_time() + MAX_SCAN_DURATION.min(request.timeout / 4);
         let answer = match *query {
             Query::Usage => {
-                let usage = self.sum_usage(root, &mut shown).await;
+                let root = find_root()?;
+                let (is_deleted, usage) = (!root.is_current, self.sum_usage(root, &mut shown).await);
                 if is_deleted && usage.usage.retained_bytes == 0 {
                     return Err(build_not_found(path, None));
                 }
                 encode_answer(&usage)
             }
-            Query::Names { has_deleted: false, .. } if is_deleted => return Err(build_not_found(path, None)),
-            _ if is_file => return Err(build_conflict(path, "is a file, not a directory")),
-            Query::Names { ref filter, has_deleted, cursor, limit } => {
-                let page = (cursor, limit.clamp(1, MAX_PAGE_LENGTH), deadline);
-                let matches = self.scan_names((path, root), (filter, has_deleted), page, &mut shown).await?;
+            Query::Names { ref filter, has_deleted, token, limit } => {
+                let scan = match token {
+                    Some(token) => self.resume_scan(path, token)?,
+                    None => self.begin_scan(path, find_directory(has_deleted)?, has_deleted),
+                };
+                let page = (limit.clamp(1, MAX_PAGE_LENGTH), deadline);
+                let matches = self.scan_names(scan, (filter, has_deleted), page, &mut shown).await?;
                 drop(guard);
                 encode_answer(&self.describe_matches(matches, timeout).await?)
             }
             Query::Changes { ref filter, limit } => {
-                let changes =
-                    self.scan_changes(root, filter, (limit.clamp(1, MAX_PAGE_LENGTH), deadline), &mut shown).await?;
+                let page = (limit.clamp(1, MAX_PAGE_LENGTH), deadline);
+                let changes = self.scan_changes(find_directory(true)?, filter, page, &mut shown).await?;
                 drop(guard);
                 encode_answer(&self.describe_changes(changes, timeout).await?)
             }

@@ -138,7 +138,7 @@ impl Catalog {
     /// Returns the totals of the entries of `directory` itself, and its children.
     async fn sum_items(&self, directory: DirectoryId, parent: Option<DirectoryId>) -> Subtree {
         let mut subtree = Subtree { parent, ..Subtree::default() };
-        for items in self.iterate_pages(directory, None) {
+        for items in self.iterate_pages(directory) {
             for item in items {
                 *subtree.usage_by_member.entry(item.member).or_default() += item.get_usage();
                 subtree.add_times(&item.times_ns);

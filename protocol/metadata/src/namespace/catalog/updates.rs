@@ -25,6 +25,7 @@ const MAX_CONCURRENT_HISTORIES: usize = 64;
 impl Catalog {
     /// Makes the tables equal to the published view at one instant during the call. The caller holds the tables' lock.
     pub(super) async fn update_tables(&self, timeout: Duration) -> DriveResult<()> {
+        self.snapshots.lock().drop_expired(self.namespace.environment.get_time());
         self.queue_purges();
         while !self.namespace.heads.is_initial_scan_complete() {
             self.namespace.heads.continue_initial_scan();
@@ -95,7 +96,15 @@ impl Catalog {
         for (log, page_key, result) in results {
             let Ok((item, rows)) = result.inspect_err(|error| outcome = Err(error.clone())) else { continue };
             let (items, is_changed) = pages.entry(page_key).or_default();
-            *is_changed |= items.remove(&log.file_key.name_hash) != item;
+            let (replaced, mut snapshots) = (items.remove(&log.file_key.name_hash), self.snapshots.lock());
+            if log.queued.change.is_reset && replaced.is_some() {
+                // A snapshot may have an undone version, whose number another one can take.
+                *snapshots = Default::default();
+            }
+            if replaced != item {
+                *is_changed = true;
+                snapshots.record_change(log.file_key, replaced);
+            }
             items.extend(item.map(|item| (item.name_hash, item)));
             batch.changes.extend(rows.changes);
             // A held log stays queued.
