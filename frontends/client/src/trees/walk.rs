@@ -11,6 +11,8 @@ use crate::pager::list_all_entries;
 
 /// A listing may take a round trip to a quorum.
 const MAX_CONCURRENT_VISITS: usize = 32;
+/// The first version of a name that can follow a directory, another directory, and the move of that one.
+const MIN_HIDING_VERSION: u64 = 4;
 
 /// Fails if a move has replaced `root`, or a directory below it, while its `members` were listed.
 pub fn check_single_tree<'a>(root: &VersionInfo, members: impl IntoIterator<Item = &'a TreeEntry>) -> DriveResult<()> {
@@ -87,8 +89,13 @@ pub fn list_tree(
             entry.after_mark |= is_after_mark;
             let path = (directory.join(&entry.name))
                 .map_err(|error| ListingError { path: format!("{directory}/{}", entry.name), error: error.into() })?;
-            // A listing with deleted entries gives a file the ID of the directory that had its name.
-            if is_recursive && (entry.kind == FileKind::Directory || entry.directory_id.is_some()) {
+            // A listing with deleted entries gives a file the ID of the directory that had its name, unless that was moved
+            // away. Only a listing of the path finds the directories that this one had replaced.
+            let may_hide_directory = options.deleted
+                && options.at.is_none()
+                && entry.version.is_none_or(|version| version >= MIN_HIDING_VERSION);
+            if is_recursive && (entry.kind == FileKind::Directory || entry.directory_id.is_some() || may_hide_directory)
+            {
                 children.push((path.clone(), entry.after_mark));
             }
             Ok(TreeEntry { path, entry })
