@@ -99,7 +99,7 @@ Model-run independent testers noted these at the named builds. Later commits may
 | Seed 16477: a holder released its surplus 1 s after a receipt that its writer still trusted, and the writer was one of the 3 keepers. | A release now waits for at least 3 s. That rests on a timer; a keeper should not count if it wrote the version. |
 | `get` kept needless copies while its peer restarted, because the status of a version now needs live holders. | It waits up to 8 s for the peer, once. |
 | `failed_copy_does_not_restart_the_retention_period` failed at its setup. The copy probably found the released objects in a cache. | The test drops fetches during that request. |
-| The fault test of `sync` under Wine once left 3 `.meshdrive-partial-` files, at a load average of 200. | Not explained. A directory is cleaned once for each scan, also if a file is still locked. |
+| The fault test of `sync` under Wine once left 3 `.meshdrive-partial-` files, at a load average of 200. | Not reproduced under Wine. A file was tried once for each scan, 30 minutes apart, and stayed if it was locked, or left by a later failure. `sync` now tries each one whenever it is idle, and also deletes a read-only one. |
 | An uncontended directory move once got "concurrent writes aborted each attempt", at a load average of 230. | Not reproduced. |
 | A save by rename on the mount leaves a needless copy of `f.new` in the second user's first turn. | Open; 86c0151 does not. |
 | **A panic.** The `field` run of `benchmarks/goals.sh` (seed 62, 88d4f1c) ended with Rust's note on backtraces. The script had deleted the log, so the process is unknown. Such a run also exceeds the script's 90 s, as fd01d72 does when two run at once. | Not reproduced. |

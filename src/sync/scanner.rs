@@ -14,7 +14,7 @@ use super::roots::{Roots, get_name};
 use crate::sync::model::keys::{Key, get_descendant_range, iterate_ancestors, join_key, split_key};
 use crate::sync::model::{Identity, Kind, LocalEntry, Stamp, Tree};
 use crate::transfer::local_tree::list_drive_mount_points;
-use crate::transfer::partial_files::{is_partial_name, remove_abandoned_files};
+use crate::transfer::partial_files::{is_partial_name, remove_abandoned_file};
 use crate::transfer::secrets::Secrets;
 
 /// Which directories a scan reads.
@@ -30,8 +30,8 @@ pub struct Scanner {
     pub exclusions: Exclusions,
     mount_points: Vec<PathBuf>,
     pub ignored: IgnoredFiles,
-    /// The directories in which a scan has seen a temporary file.
-    partial_directories: BTreeSet<PathBuf>,
+    /// The temporary files of downloads that a scan or a notification has shown.
+    partial_paths: BTreeSet<PathBuf>,
     /// The entries that cannot be saved, with the reason.
     pub problems: BTreeMap<Key, String>,
     /// For those of `problems` that are due to a name, the entries that have no node.
@@ -46,18 +46,8 @@ fn is_local_directory(tree: &Tree, key: &str) -> bool {
 
 impl Scanner {
     pub fn new(roots: Arc<Roots>, secrets: Arc<Secrets>, exclusions: Exclusions, ignored: IgnoredFiles) -> Self {
-        let (mount_points, partial_directories, problems, skipped_paths, changed_keys) = Default::default();
-        Self {
-            roots,
-            secrets,
-            exclusions,
-            mount_points,
-            ignored,
-            partial_directories,
-            problems,
-            skipped_paths,
-            changed_keys,
-        }
+        let (mount_points, partial_paths, problems, skipped_paths, changed_keys) = Default::default();
+        Self { roots, secrets, exclusions, mount_points, ignored, partial_paths, problems, skipped_paths, changed_keys }
     }
 
     /// Reads every directory. It fails only if the root is unreadable.
@@ -84,9 +74,10 @@ impl Scanner {
         self.scan_tree(tree).ok();
     }
 
-    /// Deletes the temporary files that a kill, or a rename of their directory, has left. No job may be running.
+    /// Deletes the temporary files that a kill, a failure or a rename of their directory has left, and tries the
+    /// locked ones again at the next call. No job may be running.
     pub fn remove_partial_files(&mut self) {
-        std::mem::take(&mut self.partial_directories).iter().for_each(|path| remove_abandoned_files(path));
+        self.partial_paths.retain(|path| !remove_abandoned_file(path));
     }
 
     /// Observes `path`, or else the first entry on the way to it that is not known to be a directory.
@@ -129,6 +120,9 @@ impl Scanner {
 
     fn refresh_entry(&mut self, tree: &mut Tree, parent: &str, name: &str, depth: Depth) {
         let (key, path) = (join_key(parent, name), self.roots.get_local_path(tree, parent).join(escape_name(name)));
+        if is_partial_name(name.as_ref()) {
+            _ = if path.exists() { self.partial_paths.insert(path.clone()) } else { self.partial_paths.remove(&path) };
+        }
         let node = tree.get_node(&key);
         let known_names =
             [node.local.as_ref().map(|local| &local.name), node.record.as_ref().map(|record| &record.remote.name)];
@@ -160,9 +154,7 @@ impl Scanner {
             return Err(io::Error::other("it holds private keys of meshdrive"));
         }
         let local_names: Vec<_> = fs::read_dir(path)?.map(|entry| Ok(entry?.file_name())).collect::<io::Result<_>>()?;
-        if local_names.iter().any(|name| is_partial_name(name)) {
-            self.partial_directories.insert(path.to_owned());
-        }
+        self.partial_paths.extend(local_names.iter().filter(|name| is_partial_name(name)).map(|name| path.join(name)));
         self.exclusions.record_directory(directory, path);
         let is_child = |key: &Key| split_key(key).0 == directory;
         self.ignored.remove_files(directory, is_child);

@@ -5,6 +5,8 @@ use std::fs::{self, File};
 use std::path::Path;
 use std::time::Duration;
 
+use meshdrive_platform::{remove_file, try_lock_file};
+
 pub const PARTIAL_PREFIX: &str = ".meshdrive-partial-";
 /// Begins with [`PARTIAL_PREFIX`], and names the files that a later download may continue.
 pub const RESUMABLE_PREFIX: &str = ".meshdrive-partial-resumable-";
@@ -34,14 +36,19 @@ pub fn is_partial_name(name: &OsStr) -> bool {
 /// Deletes the temporary files in `directory` that no process writes or will continue. One that cannot be deleted only takes space.
 pub fn remove_abandoned_files(directory: &Path) {
     for entry in fs::read_dir(directory).into_iter().flatten().flatten() {
-        let has_prefix = |prefix: &str| entry.file_name().as_encoded_bytes().starts_with(prefix.as_bytes());
-        let get_age = || entry.metadata().ok()?.modified().ok()?.elapsed().ok();
-        if has_prefix(PARTIAL_PREFIX)
-            && (!has_prefix(RESUMABLE_PREFIX) || get_age().is_some_and(|age| age > RESUMABLE_LIFETIME))
-            && entry.file_type().is_ok_and(|file_type| file_type.is_file())
-            && File::open(entry.path()).is_ok_and(|file| meshdrive_platform::try_lock_file(&file).is_ok())
-        {
-            fs::remove_file(entry.path()).ok();
-        }
+        remove_abandoned_file(&entry.path());
     }
+}
+
+/// Deletes `path` if it is such a file. Returns `false` if it is locked or cannot be deleted now.
+pub fn remove_abandoned_file(path: &Path) -> bool {
+    let has_prefix =
+        |prefix: &str| path.file_name().is_some_and(|name| name.as_encoded_bytes().starts_with(prefix.as_bytes()));
+    let is_expired = |metadata: &fs::Metadata| {
+        metadata.modified().is_ok_and(|time| time.elapsed().is_ok_and(|age| age > RESUMABLE_LIFETIME))
+    };
+    let is_temporary = has_prefix(PARTIAL_PREFIX)
+        && (path.symlink_metadata())
+            .is_ok_and(|metadata| metadata.is_file() && (!has_prefix(RESUMABLE_PREFIX) || is_expired(&metadata)));
+    !is_temporary || File::open(path).is_ok_and(|file| try_lock_file(&file).is_ok()) && remove_file(path).is_ok()
 }

@@ -328,3 +328,20 @@ async fn file_that_both_users_rename_has_one_name_after_a_change_of_its_mode() -
     assert_eq!(list_drive_paths(&ana).await?, "process-north\n");
     Ok(())
 }
+
+#[tokio::test]
+async fn partial_file_is_deleted_once_it_is_unlocked_and_also_if_it_appears_between_scans() -> Result<()> {
+    let (_fleet, ana, _) = launch_drive().await?;
+    ana.run_script("mkdir -p work/old; touch work/old/.meshdrive-partial-abandoned").await?;
+    // A killed process holds its locks until the system has ended it.
+    let locked_file = File::create(ana.get_path("work/old/.meshdrive-partial-locked"))?;
+    locked_file.lock()?;
+    let _process = start_sync(&ana).await?;
+    ana.retry_script("test ! -e work/old/.meshdrive-partial-abandoned").await?;
+    // It is left by a job that fails to delete it. Its removal also shows that the first cleanup has ended.
+    ana.run_script("touch work/.meshdrive-partial-later").await?;
+    ana.retry_script("test ! -e work/.meshdrive-partial-later").await?;
+    ana.run_script("test -e work/old/.meshdrive-partial-locked").await?;
+    drop(locked_file);
+    ana.retry_script("test ! -e work/old/.meshdrive-partial-locked").await.map(drop)
+}
