@@ -78,4 +78,3 @@ ignores the sites (third), or is not monitored (a scenario).
 - No schedule has detected a keeper that answers while it drains, or that takes over no receipts. Those two rules rest on the argument above.
 - The schedules have no streamed file and no expiry. The ordinary schedules with a repair delay of 1 s have both.
 - The first append to a moved striped file copies the share back, because the writer follows the record.
-- A writer that replaces a file unread counts it as readable if 3 named holders run. If those 3 have released their copies, which takes a move, and all 3 real holders are lost without an epoch, local copies of that version are not protected.

@@ -195,6 +195,9 @@ pub struct Manifest {
     /// The bytes of the previous version that an append, a patch or an edit has left as they were.
     #[serde(skip)]
     pub kept_bytes: u64,
+    /// A digest of the servers' boot IDs at the save. While it is current, no failure can have lost the content.
+    #[serde(skip)]
+    pub boot_digest: Option<[u8; 8]>,
 }
 
 /// An optional field of a [`Manifest`]. The list of those that are present is sealed after the other fields.
@@ -209,6 +212,7 @@ enum OptionalField {
     Lineage(Lineage),
     ContentId(ContentId),
     KeptBytes(u64),
+    BootDigest([u8; 8]),
 }
 
 /// A [`Manifest`] encrypted under one version of the drive key, and bound to its file key and version.
@@ -245,6 +249,7 @@ impl Manifest {
             (self.lineage != Lineage::default()).then(|| OptionalField::Lineage(self.lineage.clone())),
             self.content_id.map(OptionalField::ContentId),
             (self.kept_bytes > 0).then_some(OptionalField::KeptBytes(self.kept_bytes)),
+            self.boot_digest.map(OptionalField::BootDigest),
         ];
         let mut bytes = encode(&Vec::from_iter(fields.into_iter().flatten()));
         bytes.extend((bytes.len() == size_of::<RequestFingerprint>()).then_some(0));
@@ -266,6 +271,7 @@ impl Manifest {
                 OptionalField::Lineage(lineage) => self.lineage = lineage,
                 OptionalField::ContentId(content_id) => self.content_id = Some(content_id),
                 OptionalField::KeptBytes(kept_bytes) => self.kept_bytes = kept_bytes,
+                OptionalField::BootDigest(digest) => self.boot_digest = Some(digest),
             }
         }
         Ok(self)

@@ -8,7 +8,7 @@ use async_trait::async_trait;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use hashlink::LruCache;
-use meshdrive_core::content::{Availability, Content, Holder, REPLICA_COUNT, StripeSet, TreeRoot, count_replicas};
+use meshdrive_core::content::{Availability, Content, Holder, REPLICA_COUNT, StripeSet, TreeRoot};
 use meshdrive_core::environment::MonotonicTime;
 use meshdrive_core::ids::{FileKey, PeerId};
 use parking_lot::Mutex;
@@ -21,6 +21,8 @@ use crate::transfer::tree_walk::TreeWalk;
 const MAX_CACHED_TREES: usize = 16_384;
 /// After a search of all servers that found too little, the next one for the same tree waits this long.
 const SEARCH_INTERVAL: Duration = Duration::from_secs(1);
+/// A write waits this long for the holders of the version that it replaces.
+const READABILITY_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 struct Confirmations {
@@ -105,24 +107,33 @@ impl BlockService {
         missing.0 == 0 || missing.0 & !self.find_local_stripes(content.root).await.0 == 0
     }
 
-    /// Like [`Self::is_readable`], but receipts count only if 3 are valid. A server that has released its copy outlasts the
-    /// loss of the others.
-    pub async fn is_safely_readable(&self, file_key: FileKey, content: &Content) -> bool {
-        let is_valid = |holder: &Holder| self.liveness.get_boot_id(holder.peer) == Some(holder.boot_id);
-        self.is_delta_available(content)
-            || count_replicas(&content.list_tree_holders(), is_valid) >= REPLICA_COUNT
-            || self.is_readable(file_key, &Content { root: content.root, holders: Vec::new() }).await
+    /// Returns whether each stripe of `content` is on this peer, or a server confirms it now.
+    pub async fn confirm_readable(&self, file_key: FileKey, content: &Content) -> bool {
+        let local_stripes = self.find_local_stripes(content.root).await;
+        self.confirm_other_stripes(file_key, content, local_stripes, READABILITY_TIMEOUT).await
     }
 
     /// Returns whether live servers retain every stripe of `content`. This peer's cache does not count.
     pub async fn is_served(&self, file_key: FileKey, content: &Content, timeout: Duration) -> bool {
-        let likely_holders =
-            content.holders.iter().map(|holder| holder.peer).filter(|&peer| self.liveness.is_live(peer));
-        let query =
-            Query { tree: (file_key, content.root), missing: StripeSet::ALL, likely_holders: likely_holders.collect() };
-        // No server has the whole tree of a new delta. Otherwise a receipt may be that of a released copy.
-        let mut queries = [if content.has_delta() { self.build_query(file_key, content) } else { query }];
-        queries[0].missing.0 &= !self.find_retained_stripes(file_key, content.root).await.0;
+        // No server has the whole tree of a new delta.
+        self.is_delta_available(content) && self.build_query(file_key, content).is_resolved() || {
+            let retained_stripes = self.find_retained_stripes(file_key, content.root).await;
+            self.confirm_other_stripes(file_key, content, retained_stripes, timeout).await
+        }
+    }
+
+    /// Asks for the stripes besides `own_stripes`. An earlier receipt or confirmation may be that of a released copy.
+    async fn confirm_other_stripes(
+        &self,
+        file_key: FileKey,
+        content: &Content,
+        own_stripes: StripeSet,
+        timeout: Duration,
+    ) -> bool {
+        let holders = content.list_tree_holders().into_iter().map(|holder| holder.peer);
+        let likely_holders = holders.filter(|&peer| self.liveness.is_live(peer)).collect();
+        let mut queries =
+            [Query { tree: (file_key, content.root), missing: StripeSet(!own_stripes.0), likely_holders }];
         self.resolve_queries(&mut queries, timeout).await;
         queries[0].is_resolved()
     }

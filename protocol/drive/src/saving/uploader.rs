@@ -213,8 +213,8 @@ impl ContentCopier for Uploader {
         self.block_service.verify_receipts(file_key, content).await
     }
 
-    async fn is_readable(&self, file_key: FileKey, content: &Content) -> bool {
-        self.block_service.is_safely_readable(file_key, content).await
+    async fn is_readable(&self, file_key: FileKey, content: &Content, trusts_receipts: bool) -> bool {
+        trusts_receipts || self.block_service.confirm_readable(file_key, content).await
     }
 
     async fn confirm_absence(&self, file_key: FileKey, content: &Content) -> Option<Vec<PeerId>> {

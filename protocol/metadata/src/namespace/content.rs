@@ -70,8 +70,8 @@ pub trait ContentCopier: Send + Sync {
         true
     }
 
-    /// Returns whether this peer has `content` of `file_key`, or knows live holders. It sends no message.
-    async fn is_readable(&self, _file_key: FileKey, _content: &Content) -> bool {
+    /// Returns whether this peer has `content` of `file_key`, or live servers do. It asks them unless `trusts_receipts`.
+    async fn is_readable(&self, _file_key: FileKey, _content: &Content, _trusts_receipts: bool) -> bool {
         true
     }
 

@@ -3,14 +3,17 @@
 use std::time::Duration;
 
 use meshdrive_consensus::paxos::BuildContext;
+use meshdrive_core::codec::{hash_value, truncate_hash};
 use meshdrive_core::conflicts::Conflict;
-use meshdrive_core::content::Content;
+use meshdrive_core::content::{Content, REPLICA_COUNT};
 use meshdrive_core::encryption::SecretKey;
 use meshdrive_core::entry::{ContentId, Entry, EntryKind, Manifest, RequestFingerprint};
 use meshdrive_core::epoch::EpochId;
 use meshdrive_core::ids::{DirectoryId, FileKey, KeyVersion, LeaseEpoch, PeerId, RequestId, Signature};
 use meshdrive_core::interface::{Attributes, BaseKind, DriveError, DriveResult, Etag, FileId, FileKind, VersionInfo};
+use meshdrive_core::liveness::Liveness;
 use meshdrive_core::path::{DrivePath, fold_name};
+use meshdrive_core::roster::PeerKind;
 
 use crate::namespace::Namespace;
 
@@ -216,10 +219,24 @@ impl Namespace {
         Ok(NewVersion { content, ..NewVersion::from_source(source, state, name) })
     }
 
-    /// Sets [`LogState::is_readable`], without a message. Otherwise the next version replaces no local copy by itself.
+    /// Returns a digest that changes when a server fails, restarts, joins or leaves. It is `None` while so many servers are
+    /// down that they could get all copies of a version, and fail again.
+    fn compute_boot_digest(&self) -> Option<[u8; 8]> {
+        let (roster, liveness) = (self.roster.get_roster(), &self.metadata_reader.context.liveness);
+        let servers = roster.peers.iter().filter(|peer| peer.kind == PeerKind::Server);
+        let boot_ids =
+            Vec::from_iter(servers.map(|peer| peer.removed_at.is_none().then(|| liveness.get_boot_id(peer.id))));
+        let down_count = boot_ids.iter().filter(|&&boot_id| boot_id == Some(None)).count();
+        (down_count < REPLICA_COUNT).then(|| truncate_hash(hash_value("server boots", &boot_ids)))
+    }
+
+    /// Sets [`LogState::is_readable`]. Otherwise the next version replaces no local copy by itself.
+    ///
+    /// A receipt outlasts the release of its copy, so it proves nothing once any server has failed.
     pub(crate) async fn check_content(&self, mut state: LogState) -> LogState {
-        if let Some(content) = state.current.as_ref().and_then(|current| current.entry.content.as_ref()) {
-            state.is_readable = self.copier.is_readable(state.file_key, content).await;
+        if let Some(FileVersion { entry: Entry { content: Some(content), .. }, manifest, .. }) = &state.current {
+            let trusts_receipts = manifest.boot_digest.is_some() && manifest.boot_digest == self.compute_boot_digest();
+            state.is_readable = self.copier.is_readable(state.file_key, content, trusts_receipts).await;
         }
         state
     }
@@ -242,6 +259,7 @@ impl Namespace {
             replaced_author: state.get_content_author().filter(|_| new_version.shows_replaced_author(state)),
             size: new_version.content.size,
             kept_bytes: new_version.content.kept_bytes,
+            boot_digest: new_version.content.content.as_ref().and_then(|_| self.compute_boot_digest()),
             content_key: new_version.content.content_key.clone(),
             saved_ns: new_version.saved_ns.unwrap_or_else(|| self.environment.runtime.get_wall_time_ns()),
             request_fingerprint,

@@ -17,8 +17,12 @@ struct Fixture {
 
 impl Fixture {
     fn start(seed: u64, is_pinned: bool) -> Self {
-        let simulation = Simulation::new(seed);
         let topology = Topology { chunk_size: 1 << 17, cache_sizes: &[1 << 30], ..build_topology(SERVER_COUNT, 1) };
+        Self::start_topology(seed, is_pinned, topology)
+    }
+
+    fn start_topology(seed: u64, is_pinned: bool, topology: Topology) -> Self {
+        let simulation = Simulation::new(seed);
         let plan = Plan { topology, latency: ROUND_TRIP / 2, ..crate::resaves::generate_plan(&simulation) };
         let (cluster, _) = Cluster::start_for_restores(simulation.get_world(), plan);
         simulation.run_for(DEFAULT_TIMEOUT);
@@ -125,4 +129,35 @@ fn pinned_version_is_uploaded_when_it_is_replaced_after_the_loss_of_its_holders(
     fixture.interrupt_laptop(Duration::from_secs(1));
     assert_eq!(fixture.get_status(SERVER, &held), VersionStatus::Saved);
     assert_eq!(fixture.list_contents(SERVER), ["replacement"]);
+}
+
+#[test]
+fn version_is_not_superseded_after_the_loss_of_the_servers_to_which_it_was_moved() {
+    const REPAIR_DELAY: Duration = Duration::from_secs(10);
+    // No cache keeps a released copy.
+    let topology =
+        Topology { repair_delay_seconds: REPAIR_DELAY.as_secs(), cache_sizes: &[0], ..build_topology(SERVER_COUNT, 1) };
+    let fixture = Fixture::start_topology(1, false, topology);
+    let Fixture { simulation, cluster } = &fixture;
+    let content = String::from_iter((0..30_000).map(|_| simulation.generate_range('!'..='~')));
+    let held = fixture.save_content(HOLDING_LAPTOP, &content);
+    cluster.stop_peer(HOLDING_LAPTOP, World::stop_peer);
+    let has_replicas = |&server: &PeerId| cluster.get_services(server).unwrap().store.get_usage().retained_bytes > 0;
+    let mut targets = Vec::from_iter((0..SERVER_COUNT).map(PeerId).filter(|server| !has_replicas(server)));
+    // The loss of 3 acceptors of one shard would begin an epoch.
+    let roster = cluster.find_newest_roster();
+    targets.sort_by_cached_key(|&server| meshdrive_roster::list_served_shards(&roster, server).len());
+    targets.truncate(3);
+    targets.sort();
+    let capacities = (0..SERVER_COUNT).map(PeerId).map(|id| (id, if targets.contains(&id) { 1 << 30 } else { 1 }));
+    let membership = cluster.get_services(SERVER).unwrap().membership.clone();
+    simulation.block_on(membership.set_capacities(&Vec::from_iter(capacities))).unwrap();
+    simulation.run_for(REPAIR_DELAY * 24);
+    assert_eq!(Vec::from_iter((0..SERVER_COUNT).map(PeerId).filter(has_replicas)), targets);
+    targets.iter().for_each(|&server| cluster.restore_backup(server, None, false));
+    targets.iter().for_each(|&server| cluster.start_peer(server));
+    simulation.run_for(DEFAULT_TIMEOUT * 3);
+    let writer = fixture.list_servers(false, &held)[0];
+    assert_eq!(fixture.save_content(writer, "replacement").etag.get_epoch(), held.etag.get_epoch());
+    assert_eq!(fixture.get_status(writer, &held), VersionStatus::Undone);
 }
