@@ -179,6 +179,7 @@ impl Node {
             path: volume.name.parse().unwrap_or_default(),
             site: volume.home.map(|home| roster.sites[usize::from(home.site.0)].name.clone()),
             available: volume.home.map_or(is_ready, |home| can_save(home.shard)),
+            ..VolumeStatus::default()
         };
         roster.iterate_volumes().map(describe_volume).collect()
     }
