@@ -89,7 +89,7 @@ impl Node {
         // Clients poll the status while a whole drive starts, which would overload the server that has the totals.
         let totals = OptionFuture::from(self.check_catch_up().is_none().then(|| self.usage.get_totals()));
         // These wait for other servers, so they precede the local checks.
-        let (ReplicaSurvey { problems: replica_problems, full_peers, .. }, totals, ()) =
+        let (ReplicaSurvey { problems: replica_problems, full_peers, homes }, totals, ()) =
             tokio::join!(self.repair.survey_replicas(), totals, self.membership.poll_restarted_acceptors());
         let undone_saves = self.resaver.describe_problem().await;
         self.membership.poll_undone_changes();
@@ -101,7 +101,10 @@ impl Node {
             problems.push(create_problem("no_space", format!("without the servers that are full, {shortage}"), remedy));
             ready = false;
         }
-        let volumes = self.describe_volumes(&roster, ready, &full_peers);
+        let mut volumes = self.describe_volumes(&roster, ready, &full_peers);
+        for (row, volume) in volumes.iter_mut().zip(roster.iterate_volumes()) {
+            homes.get(&volume.id).inspect(|report| report.fill_status(row));
+        }
         problems.extend(check_homes(&volumes));
         problems.extend(self.check_recovery());
         problems.extend(undone_saves);
