@@ -6,10 +6,10 @@
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use meshdrive_client::open_local_database;
+use meshdrive_client::{open_local_database, run_transaction};
 use meshdrive_core::interface::Etag;
 use meshdrive_core::path::DrivePath;
-use parking_lot::Mutex;
+use parking_lot::ReentrantMutex;
 use rusqlite::{Connection, OptionalExtension, params};
 
 // A power cut can lose the newest entries. An older base only causes a refusal.
@@ -34,7 +34,7 @@ pub struct BaseVersion {
 
 /// The user's base versions for one drive. Paths are stored as hashes, so the database holds no file names.
 pub struct BaseVersionStore {
-    connection: Mutex<Connection>,
+    connection: ReentrantMutex<Connection>,
     history_id: String,
 }
 
@@ -43,7 +43,12 @@ impl BaseVersionStore {
     pub fn open(database_path: &Path, history_id: String) -> Result<Self> {
         let connection = open_local_database(database_path, SCHEMA)
             .with_context(|| format!("cannot open the base version database {}", database_path.display()))?;
-        Ok(Self { connection: Mutex::new(connection), history_id })
+        Ok(Self { connection: ReentrantMutex::new(connection), history_id })
+    }
+
+    /// Commits all changes that `function` makes to this database together. Other threads and processes wait meanwhile.
+    pub fn run_transaction<T>(&self, function: impl FnOnce() -> Result<T>) -> Result<T> {
+        run_transaction(&self.connection.lock(), function).context("cannot write the base version database")?
     }
 
     /// Returns the base of the copy at the canonical `local_path`.

@@ -3,10 +3,10 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use meshdrive_client::open_local_database;
+use meshdrive_client::{open_local_database, run_transaction};
 use meshdrive_core::interface::{Etag, FileId, VersionInfo};
 use meshdrive_core::path::DrivePath;
-use parking_lot::Mutex;
+use parking_lot::ReentrantMutex;
 use rusqlite::{Connection, OptionalExtension, params};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -42,7 +42,7 @@ pub struct CopyRecord {
 
 /// The user's records for one drive. Paths are stored as hashes, so the database holds no file names.
 pub struct CopyRecords {
-    connection: Mutex<Connection>,
+    connection: ReentrantMutex<Connection>,
     database_path: PathBuf,
     history_id: String,
 }
@@ -52,7 +52,12 @@ impl CopyRecords {
     pub fn open(database_path: PathBuf, history_id: String) -> Result<Self> {
         let connection = open_local_database(&database_path, SCHEMA)
             .with_context(|| format!("cannot open the database {}", database_path.display()))?;
-        Ok(Self { connection: Mutex::new(connection), database_path, history_id })
+        Ok(Self { connection: ReentrantMutex::new(connection), database_path, history_id })
+    }
+
+    /// Commits all changes that `function` makes to this database together. Other threads and processes wait meanwhile.
+    pub fn run_transaction<T>(&self, function: impl FnOnce() -> Result<T>) -> Result<T> {
+        run_transaction(&self.connection.lock(), function).with_context(|| self.describe_write_failure())?
     }
 
     pub fn get_record(&self, remote_path: &DrivePath, local_path: &Path) -> Result<CopyRecord> {
@@ -192,7 +197,11 @@ impl CopyRecords {
         let connection = self.connection.lock();
         let mut statement = connection.prepare_cached("INSERT OR REPLACE INTO records_v1 VALUES (?1, ?2)")?;
         let result = statement.execute(params![key, serde_json::to_string(value)?]);
-        result.map(drop).with_context(|| format!("cannot write the database {}", self.database_path.display()))
+        result.map(drop).with_context(|| self.describe_write_failure())
+    }
+
+    fn describe_write_failure(&self) -> String {
+        format!("cannot write the database {}", self.database_path.display())
     }
 }
 

@@ -25,7 +25,6 @@ use crate::transfer::directory_modes::LocalDirectories;
 use crate::transfer::download::Downloader;
 use crate::transfer::download::units::group_units;
 use crate::transfer::local_tree::DirectoryAttributes;
-use crate::transfer::progress::create_progress_bar;
 use crate::transfer::respelling::Respeller;
 use crate::transfer::resumable_file::discard_all_downloads;
 use crate::transfer::tree_origin::TreeOrigin;
@@ -88,21 +87,11 @@ pub async fn get_files(session: &Session, arguments: GetArguments) -> Result<()>
 async fn download_path(session: &Session, arguments: GetArguments) -> Result<()> {
     let GetArguments { source: CatArguments { path, selection }, local, recursive, force, batch } = arguments;
     let options = selection.to_read_options(session.timeout);
-    let (bases, progress) = (session.open_base_versions().await?, create_progress_bar(session.format));
+    let downloader = Downloader::open(session, options, force).await?;
     let get_info = |options| session.drive.get_info(&path, options);
-    let min_version = if options.at.is_some() { 0 } else { bases.get_min_version(&path, None)? };
+    let min_version = if options.at.is_some() { 0 } else { downloader.bases.get_min_version(&path, None)? };
     let root = read_at_least(min_version, options, get_info, |info| info.version).await;
     let root = root.context(path.clone())?;
-    let records = session.open_copy_records().await?;
-    let downloader = Downloader {
-        session,
-        bases,
-        records,
-        options,
-        discard_edits: force,
-        progress,
-        restart_wait: Default::default(),
-    };
     let name = &path.iterate_names().next_back().map_or(".".to_owned(), escape_name);
     if root.kind == FileKind::Directory {
         let local_root = match local {

@@ -1,5 +1,6 @@
 //! Fetching a file into a local copy. The copy appears whole or not at all, and unsaved edits are never overwritten.
 
+mod installation;
 mod local_changes;
 pub mod units;
 
@@ -13,25 +14,26 @@ use indicatif::ProgressBar;
 use meshdrive_client::sqlite_files::has_sidecar_prefix;
 use meshdrive_client::{VersionOrder, advance_base, compare_versions, is_outage};
 use meshdrive_core::interface::{
-    Administration, Consistency, Drive, DriveError, Etag, FileId, FileReader, ReadOptions, VersionInfo, VersionRef,
+    Administration, Consistency, Drive, DriveError, Etag, FileId, FileRead, FileReader, ReadOptions, VersionInfo,
+    VersionRef,
 };
 use meshdrive_core::path::DrivePath;
-use meshdrive_platform::{
-    FileStatus, get_mode, get_path_status, remove_file, rename_file, rename_no_replace, replace_file, sync_directory,
-};
+use meshdrive_platform::get_path_status;
 use serde_json::json;
 use tokio::sync::OnceCell;
 use tokio::time::timeout;
 
+use self::installation::{Installation, Installed, Installer};
 use self::local_changes::LocalChange;
 use super::batch::{Outcome, acquire_transfer_slot};
+use super::bulk_fetch::BulkFetcher;
 use super::canonicalize_parent;
-use super::copy_origin::CopyOrigin;
-use super::fetch::Fetcher;
+use super::fetch::{FetchedFile, Fetcher};
 use super::local_content::LocalContent;
-use super::sidecars::{SidecarPaths, add_suffix, is_database, list_sidecars, read_sidecar_prefix};
+use super::progress::create_progress_bar;
+use super::sidecars::{SidecarPaths, is_database, list_sidecars, read_sidecar_prefix};
 use crate::base_versions::{BaseVersion, BaseVersionStore};
-use crate::copy_records::{CopyRecords, Modes};
+use crate::copy_records::CopyRecords;
 use crate::session::{Session, allow_missing, is_ready_except_for_space};
 use crate::terminal::{OutputFormat, print_diagnostic};
 use crate::tree::TreeEntry;
@@ -48,17 +50,35 @@ const UNCONFIRMED_REASON: &str = "had a version that the drive may lack, which i
 
 pub struct Downloader<'a> {
     pub session: &'a Session,
-    pub bases: BaseVersionStore,
-    pub records: CopyRecords,
+    pub bases: Arc<BaseVersionStore>,
+    pub records: Arc<CopyRecords>,
     pub options: ReadOptions,
     /// Whether to overwrite a local copy with unsaved edits, instead of renaming it.
-    pub discard_edits: bool,
+    discard_edits: bool,
     pub progress: ProgressBar,
     /// Ends when the peer is ready, or counts as cut off. All files share that one wait.
-    pub restart_wait: OnceCell<()>,
+    restart_wait: OnceCell<()>,
+    bulk_fetcher: BulkFetcher,
+    installer: Installer,
 }
 
-impl Downloader<'_> {
+impl<'a> Downloader<'a> {
+    pub async fn open(session: &'a Session, options: ReadOptions, discard_edits: bool) -> Result<Self> {
+        let (bases, records) =
+            (Arc::new(session.open_base_versions().await?), Arc::new(session.open_copy_records().await?));
+        Ok(Self {
+            session,
+            installer: Installer::start(bases.clone(), records.clone()),
+            bases,
+            records,
+            options,
+            discard_edits,
+            progress: create_progress_bar(session.format),
+            restart_wait: OnceCell::new(),
+            bulk_fetcher: BulkFetcher::start(Arc::new(session.drive.clone()), options.timeout),
+        })
+    }
+
     /// Makes `local_path`, which is canonical except for its last name, a copy of `remote_path`.
     ///
     /// Like `put`, it follows the user's own symbolic link at `local_path`.
@@ -103,11 +123,20 @@ impl Downloader<'_> {
         let _slot = acquire_transfer_slot(info.size).await;
         let directory = target_path.parent().context("the destination is not a file name")?;
         let fetcher = Fetcher { timeout: self.options.timeout, progress: self.progress.clone() };
-        let (mut temporary_path, content_hash, _locked_file) =
-            fetcher.fetch_into(reader, directory, target_path).await?;
-        if info.symlink {
-            self.records.set_fetched_link(target_path, content_hash)?;
-        }
+        let fetched = fetcher.fetch_into(reader, directory, target_path).await?;
+        self.install_download(info.clone(), fetched, remote_path, [local_path, target_path], false).await
+    }
+
+    /// Gives `fetched` the name `target_path`, and records it as the copy at `local_path`.
+    async fn install_download(
+        &self,
+        info: VersionInfo,
+        fetched: FetchedFile,
+        remote_path: &DrivePath,
+        [local_path, target_path]: [&Path; 2],
+        sets_min_version: bool,
+    ) -> Result<VersionInfo> {
+        let content_hash = fetched.content_hash;
         let base = self.bases.get_base(remote_path, local_path)?;
         let old_origin = self.records.get_origin(local_path)?;
         // Checked after the transfer, since the user may have edited the file during it.
@@ -120,66 +149,31 @@ impl Downloader<'_> {
         let is_saved = match copied_version {
             _ if local_hash == Some(content_hash) => true,
             Some(version) if !self.discard_edits => {
-                self.is_version_saved(version, remote_path, local_path, info).await?
+                self.is_version_saved(version, remote_path, local_path, &info).await?
             }
             _ => false,
         };
         let reason = if copied_version.is_some() && !is_saved { UNCONFIRMED_REASON } else { EDITED_REASON };
-        let (sidecars, has_unsaved_commits) =
-            self.find_obsolete_sidecars(remote_path, &temporary_path, target_path).await?;
-        let local_copy = local_status.filter(|_| is_saved && !has_unsaved_commits);
-        let modes =
-            Modes { local: get_mode(&temporary_path.symlink_metadata()?).unwrap_or(info.mode), remote: info.mode };
-        self.records.set_modes(remote_path, local_path, modes)?;
-        let origin = CopyOrigin::describe_download(&temporary_path, self.records.hash_source(remote_path), info.etag)?
-            .with_contents(content_hash, info.file_id, old_origin.as_ref())
-            .with_earlier_copy(target_path, base.as_ref(), old_origin.as_ref());
+        let (obsolete_sidecars, has_unsaved_commits) =
+            self.find_obsolete_sidecars(remote_path, &fetched.path, target_path).await?;
         self.remove_outdated_indexes(remote_path, target_path, content_hash).await?;
-        // The content of an unrelated path rests on no version that was transferred to or from `local_path`.
-        if !old_origin.as_ref().map_or(base.is_some(), |old| old.is_copy_of(origin.source_hash)) {
-            self.bases.remove_other_contents(local_path, content_hash)?;
-        }
-        if target_path != local_path {
-            self.bases.remove_other_contents(target_path, content_hash)?;
-        }
-        // Neither a concurrent `put` nor one after a kill may find the new content with the old base.
-        self.bases.remove_base(remote_path, local_path)?;
-        let backup_path = match self.install_file(&temporary_path, target_path, local_copy) {
-            Ok(backup_path) => backup_path,
-            Err(error) => {
-                base.map_or(Ok(()), |base| self.bases.set_base(remote_path, local_path, &base))?;
-                return Err(error).with_context(|| format!("cannot create {}", target_path.display()));
-            }
+        let installation = Installation {
+            info: info.clone(),
+            fetched,
+            remote_path: remote_path.clone(),
+            local_path: local_path.to_owned(),
+            target_path: target_path.to_owned(),
+            old_base: base,
+            old_origin,
+            saved_status: local_status.filter(|_| is_saved && !has_unsaved_commits),
+            obsolete_sidecars,
+            has_unsaved_commits,
+            discards_edits: self.discard_edits,
+            sets_min_version,
         };
-        temporary_path.disable_cleanup(true);
+        let Installed { backup_path, result } = self.installer.install_file(installation).await?;
         backup_path.iter().for_each(|backup_path| self.print_backup_notice(target_path, backup_path, reason));
-        for SidecarPaths { kind, remote_path, local_path } in sidecars {
-            match &backup_path {
-                Some(backup_path) => rename_no_replace(&local_path, &add_suffix(backup_path, kind)),
-                None if has_unsaved_commits && !self.discard_edits => {
-                    rename_no_replace(&local_path, &find_backup_path(&local_path))
-                }
-                None => remove_file(&local_path),
-            }
-            .with_context(|| format!("cannot remove the outdated {}", local_path.display()))?;
-            self.bases.remove_base(&remote_path, &local_path)?;
-        }
-        // A power cut must not leave the old content with the new base.
-        let directory = directory.to_owned();
-        tokio::task::spawn_blocking(move || sync_directory(&directory)).await??;
-        // An earlier copy of the same version is as current as this one, so its origin stays. An origin with
-        // `destination_hashes` describes content that this download has replaced.
-        let is_origin_kept = old_origin.is_some_and(|old| {
-            (old.source_hash, &old.etag) == (origin.source_hash, &origin.etag)
-                && old.destination_hashes.is_empty()
-                && old.is_newer_than(target_path, false).is_ok_and(|is_newer| !is_newer)
-        });
-        if !is_origin_kept {
-            self.records.set_origin(local_path, Some(&origin))?;
-        }
-        self.records.set_file_id(remote_path, local_path, info)?;
-        self.bases.set_base(remote_path, local_path, &BaseVersion { etag: info.etag, content_hash })?;
-        Ok(info.clone())
+        result.map(|()| info)
     }
 
     /// Returns whether the drive is known to have the version with `etag`, which `info` is about to replace at
@@ -283,10 +277,22 @@ impl Downloader<'_> {
         if is_current {
             return Ok(if change == LocalChange::Edited { Outcome::Edited } else { Outcome::Unchanged });
         }
-        let reader = self.open_listed_version(listed, local_path).await?;
-        if change != LocalChange::RolledBack
-            && self.advance_edited_copy(remote_path, local_path, reader.get_info()).await?
+        let is_edit_kept = async |info: &VersionInfo| {
+            anyhow::Ok(
+                change != LocalChange::RolledBack && self.advance_edited_copy(remote_path, local_path, info).await?,
+            )
+        };
+        if change != LocalChange::Edited
+            && let Some((info, fetched)) = self.fetch_small_file(listed, local_path).await?
         {
+            if is_edit_kept(&info).await? {
+                return Ok(Outcome::Edited);
+            }
+            let info = self.install_download(info, fetched, remote_path, [local_path; 2], true).await?;
+            return Ok(Outcome::Changed(Box::new(info)));
+        }
+        let reader = self.open_listed_version(listed, local_path).await?;
+        if is_edit_kept(reader.get_info()).await? {
             return Ok(Outcome::Edited);
         }
         Ok(Outcome::Changed(Box::new(self.download_file(&reader, remote_path, local_path, local_path).await?)))
@@ -299,47 +305,46 @@ impl Downloader<'_> {
             || self.records.is_older_copy(remote_path, local_path, false)?)
     }
 
+    /// Returns the version of `listed`, unless the user has seen a later one or the listing is of the past.
+    fn select_listed_version(&self, TreeEntry { path, entry }: &TreeEntry, local_path: &Path) -> Result<Option<u64>> {
+        let min_version = self.bases.get_min_version(path, Some(local_path))?;
+        Ok(entry.version.filter(|version| *version >= min_version && self.options.at.is_none()))
+    }
+
+    /// Fetches the `listed` version together with other small files, if that is possible.
+    async fn fetch_small_file(
+        &self,
+        listed: &TreeEntry,
+        local_path: &Path,
+    ) -> Result<Option<(VersionInfo, FetchedFile)>> {
+        let TreeEntry { path, entry } = listed;
+        let (Some(_), Some(etag), Some(size), Some(directory), false) = (
+            self.select_listed_version(listed, local_path)?,
+            entry.etag,
+            entry.size,
+            local_path.parent(),
+            entry.symlink,
+        ) else {
+            return Ok(None);
+        };
+        let file = FileRead { path: path.clone(), file_id: Some(entry.file_id), etag };
+        let fetched = self.bulk_fetcher.fetch_into(file, size, directory, entry.mode).await?;
+        Ok(fetched.inspect(|_| {
+            self.progress.inc_length(size);
+            self.progress.inc(size);
+        }))
+    }
+
     /// A later version could belong to another file set than the other listed files.
     async fn open_listed_version(&self, listed: &TreeEntry, local_path: &Path) -> Result<Arc<dyn FileReader>> {
         let TreeEntry { path, entry } = listed;
-        let min_version = self.bases.get_min_version(path, Some(local_path))?;
-        let Some(version) = entry.version.filter(|version| *version >= min_version && self.options.at.is_none()) else {
+        let Some(version) = self.select_listed_version(listed, local_path)? else {
             return self.open_file(path, local_path).await;
         };
         let file_key = Some(entry.file_id.0);
         let reader =
             self.session.drive.open_file(path, ReadOptions { version: Some(version), file_key, ..self.options });
         Ok(reader.await.inspect(|_| self.bases.set_min_version(path, version))?)
-    }
-
-    /// Renames `new_path` to `target_path`. It keeps the file that it displaces, unless that still has `saved_status`,
-    /// and returns its new path.
-    fn install_file(
-        &self,
-        new_path: &Path,
-        target_path: &Path,
-        saved_status: Option<FileStatus>,
-    ) -> io::Result<Option<PathBuf>> {
-        if self.discard_edits {
-            return rename_file(new_path, target_path).map(|()| None);
-        }
-        match rename_no_replace(new_path, target_path) {
-            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {}
-            result => return result.map(|()| None),
-        }
-        let backup_path = find_backup_path(target_path);
-        let saved_status = saved_status.filter(|status| get_path_status(target_path).ok().as_ref() == Some(status));
-        replace_file(new_path, target_path, &backup_path)?;
-        // The rename has changed `changed_ns`.
-        let identify_content = |status: FileStatus| (status.file_id, status.size, status.modified_ns);
-        if saved_status.is_some_and(|status| {
-            get_path_status(&backup_path).ok().map(identify_content) == Some(identify_content(status))
-        }) {
-            // A file that stays only takes space.
-            remove_file(&backup_path).ok();
-            return Ok(None);
-        }
-        Ok(Some(backup_path))
     }
 
     fn print_backup_notice(&self, local_path: &Path, backup_path: &Path, reason: &str) {

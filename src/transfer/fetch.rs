@@ -22,12 +22,20 @@ use super::resumable_file::ResumableFile;
 
 /// A file up to this length is fetched in one round trip. A longer one is streamed, and can be resumed.
 const MAX_SHORT_BYTES: u64 = 4 << 20;
-const WRITE_FAILURE: &str = "cannot write the local file";
+pub const WRITE_FAILURE: &str = "cannot write the local file";
 const SYNC_INTERVAL_BYTES: usize = 32 << 20;
 /// How many received blocks may wait for the disk.
 const WRITE_QUEUE_LENGTH: usize = 8;
 /// The longest target of a symbolic link, as on Linux.
 const MAX_LINK_BYTES: u64 = 4096;
+
+/// A synced temporary file or symbolic link with the content of one version.
+pub struct FetchedFile {
+    pub path: TempPath,
+    pub content_hash: blake3::Hash,
+    /// Keeps a regular file locked.
+    pub file: Option<File>,
+}
 
 pub struct Fetcher {
     pub timeout: Duration,
@@ -35,7 +43,7 @@ pub struct Fetcher {
 }
 
 impl Fetcher {
-    /// Returns a synced temporary file in `directory`, the hash of its content, and the handle that locks it.
+    /// Fetches the version of `reader` into a temporary file in `directory`.
     ///
     /// `target_path`, which is in `directory`, identifies the interrupted download to continue.
     pub async fn fetch_into(
@@ -43,10 +51,8 @@ impl Fetcher {
         reader: &Arc<dyn FileReader>,
         directory: &Path,
         target_path: &Path,
-    ) -> Result<(TempPath, blake3::Hash, Option<File>)> {
+    ) -> Result<FetchedFile> {
         let info = reader.get_info();
-        let describe_failure = || format!("cannot create a file in {}", directory.display());
-        let builder = create_partial_builder();
         if info.symlink {
             ensure!(
                 info.size <= MAX_LINK_BYTES,
@@ -55,9 +61,9 @@ impl Fetcher {
             );
             let blocks: Vec<_> = reader.read_range(0..info.size, self.timeout).await?.try_collect().await?;
             let target = blocks.concat();
-            let link =
-                builder.make_in(directory, |path| create_symlink(&target, path)).with_context(describe_failure)?;
-            return Ok((link.into_temp_path(), blake3::hash(&target), None));
+            let link = create_partial_builder().make_in(directory, |path| create_symlink(&target, path));
+            let path = link.with_context(|| describe_creation_failure(directory))?.into_temp_path();
+            return Ok(FetchedFile { path, content_hash: blake3::hash(&target), file: None });
         }
         self.progress.inc_length(info.size);
         let (owned_path, version) = (target_path.to_owned(), info.clone());
@@ -66,23 +72,18 @@ impl Fetcher {
         {
             return self.continue_download(reader, partial).await;
         }
-        let (file, temporary_path) = builder
-            .make_in(directory, |path| create_file(path, info.mode))
-            .with_context(describe_failure)?
-            .into_parts();
-        // Where locks are unsupported, no other process can take one and delete the file either.
-        try_lock_file(&file).ok();
+        let (file, path) = create_temporary_file(directory, info.mode)?;
         let mut hasher = blake3::Hasher::new();
         self.copy_content(reader, 0, file.try_clone()?, |block| hasher.write_all(block)).await?;
-        Ok((temporary_path, hasher.finalize(), Some(complete_file(file, info.modified_ns).await?)))
+        Ok(FetchedFile {
+            path,
+            content_hash: hasher.finalize(),
+            file: Some(complete_file(file, info.modified_ns).await?),
+        })
     }
 
     /// Fetches what `partial` lacks. After an outage it stays for the next `get`.
-    async fn continue_download(
-        &self,
-        reader: &Arc<dyn FileReader>,
-        mut partial: ResumableFile,
-    ) -> Result<(TempPath, blake3::Hash, Option<File>)> {
+    async fn continue_download(&self, reader: &Arc<dyn FileReader>, mut partial: ResumableFile) -> Result<FetchedFile> {
         let (info, offset, file) = (reader.get_info(), partial.hasher.count(), partial.file.try_clone()?);
         self.progress.inc(offset);
         if let Err(error) = self.copy_content(reader, offset, file, |block| partial.record_bytes(block)).await {
@@ -92,8 +93,8 @@ impl Fetcher {
             return Err(error);
         }
         let content_hash = partial.hasher.finalize();
-        let (temporary_path, file) = partial.finish_download(info.mode)?;
-        Ok((temporary_path, content_hash, Some(complete_file(file, info.modified_ns).await?)))
+        let (path, file) = partial.finish_download(info.mode)?;
+        Ok(FetchedFile { path, content_hash, file: Some(complete_file(file, info.modified_ns).await?) })
     }
 
     /// Appends the content from `offset` on to `file`, on another thread, and passes it to `hash_block`.
@@ -146,7 +147,26 @@ fn write_blocks(mut blocks: mpsc::Receiver<Bytes>, file: File) -> io::Result<()>
 /// Sets the modification time of `file`, and syncs it. After a power cut, a truncated copy with a valid base would be
 /// saved as an edit.
 async fn complete_file(file: File, modified_ns: i64) -> Result<File> {
-    let modified_time = jiff::Timestamp::from_nanosecond(modified_ns.into())?.try_into()?;
-    let sync_file = move || file.set_modified(modified_time).and_then(|()| file.sync_all()).map(|()| file);
-    tokio::task::spawn_blocking(sync_file).await?.context(WRITE_FAILURE)
+    let sync_file = move || {
+        set_modified_time(&file, modified_ns)?;
+        file.sync_all().map(|()| file).context(WRITE_FAILURE)
+    };
+    tokio::task::spawn_blocking(sync_file).await?
+}
+
+pub fn set_modified_time(file: &File, modified_ns: i64) -> Result<()> {
+    file.set_modified(jiff::Timestamp::from_nanosecond(modified_ns.into())?.try_into()?).context(WRITE_FAILURE)
+}
+
+/// Creates a locked file with `mode` in `directory`.
+pub fn create_temporary_file(directory: &Path, mode: u32) -> Result<(File, TempPath)> {
+    let file = create_partial_builder().make_in(directory, |path| create_file(path, mode));
+    let (file, path) = file.with_context(|| describe_creation_failure(directory))?.into_parts();
+    // Where locks are unsupported, no other process can take one and delete the file either.
+    try_lock_file(&file).ok();
+    Ok((file, path))
+}
+
+fn describe_creation_failure(directory: &Path) -> String {
+    format!("cannot create a file in {}", directory.display())
 }

@@ -1,9 +1,12 @@
 //! Copying files between the local file system and the drive.
 
 pub mod batch;
+pub mod bulk_fetch;
+pub mod coalescer;
 pub mod congestion;
 pub mod copy_origin;
 pub mod directory_modes;
+pub mod directory_syncs;
 pub mod download;
 pub mod fetch;
 pub mod local_content;

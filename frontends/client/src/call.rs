@@ -123,6 +123,11 @@ impl<'a> Call<'a> {
         Err(error.unwrap_or_else(|| create_lost_reply_error(peer, is_write, &format!("unrecognized error {status}"))))
     }
 
+    /// Sends a request without a streamed body, and returns the body of the reply.
+    pub async fn receive_bytes(self) -> DriveResult<Vec<u8>> {
+        read_body(self.peer, self.is_write, self.timeout, self.receive_response().await?).await
+    }
+
     /// Sends the request and decodes the reply.
     pub async fn receive_json<T: DeserializeOwned>(self) -> DriveResult<T> {
         let (peer, is_write, _upload_guard) = (self.peer, self.is_write, Arc::clone(&self.upload_guard));
@@ -130,19 +135,29 @@ impl<'a> Call<'a> {
     }
 }
 
-/// The peer sends a JSON body at once, so a pause in it means that the peer or the connection has stopped.
 async fn read_json<T: DeserializeOwned>(
     peer: &HttpDrive,
     is_write: bool,
     timeout: Duration,
-    mut response: Response,
+    response: Response,
 ) -> DriveResult<T> {
+    serde_json::from_slice(&read_body(peer, is_write, timeout, response).await?)
+        .map_err(|error| create_lost_reply_error(peer, is_write, &error.to_string()))
+}
+
+/// The peer sends such a body at once, so a pause in it means that the peer or the connection has stopped.
+async fn read_body(
+    peer: &HttpDrive,
+    is_write: bool,
+    timeout: Duration,
+    mut response: Response,
+) -> DriveResult<Vec<u8>> {
     let (mut bytes, timeout) = (Vec::new(), timeout.max(DEFAULT_TIMEOUT));
     let create_error = |reason: String| create_lost_reply_error(peer, is_write, &reason);
     loop {
         match tokio::time::timeout(timeout, response.chunk()).await {
             Ok(Ok(Some(chunk))) => bytes.extend_from_slice(&chunk),
-            Ok(Ok(None)) => return serde_json::from_slice(&bytes).map_err(|error| create_error(error.to_string())),
+            Ok(Ok(None)) => return Ok(bytes),
             Ok(Err(error)) => return Err(convert_error(peer, is_write, &error)),
             Err(_) => return Err(create_error(format!("no byte arrived for {timeout:?}"))),
         }

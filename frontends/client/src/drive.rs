@@ -11,10 +11,10 @@ use futures::{StreamExt, stream};
 use jiff::{SignedDuration, Timestamp};
 use meshdrive_core::ids::FileKey;
 use meshdrive_core::interface::{
-    Body, ChangeFilter, ChangeList, DirectoryPage, Drive, DriveError, DriveResult, DriveSpace, DriveStream, FileId,
-    FileKind, FileReader, FileSetPart, HistoryPage, LeaseGrant, LeaseHolder, MoveRequest, NameFilter, PageRequest,
-    PinStatus, ReadOptions, SearchResult, TreeMark, TreeUsage, VersionInfo, VersionRef, VersionStatus, WriteMode,
-    WriteOptions,
+    Body, ChangeFilter, ChangeList, DirectoryPage, Drive, DriveError, DriveResult, DriveSpace, DriveStream,
+    FileContent, FileId, FileKind, FileRead, FileReader, FileSetPart, HistoryPage, LeaseGrant, LeaseHolder,
+    MoveRequest, NameFilter, PageRequest, PinStatus, ReadOptions, SearchResult, TreeMark, TreeUsage, VersionInfo,
+    VersionRef, VersionStatus, WriteMode, WriteOptions,
 };
 use meshdrive_core::path::DrivePath;
 use reqwest::Method;
@@ -24,8 +24,9 @@ use crate::call::{Call, create_lost_reply_error};
 use crate::reader::HttpFileReader;
 use crate::request_body::{encode_edit, encode_file_set};
 use crate::wire::{
-    ChangeQuery, ERROR_EVENT, EmptyReply, EventQuery, FileLocation, LeaseQuery, LeaseState, MarkReply, PatchQuery,
-    PinList, ProblemDetails, SearchQuery, VersionList, VersionQuery, VersionStatusReply, WalkQuery,
+    BULK_READ_ROUTE, ChangeQuery, ERROR_EVENT, EmptyReply, EventQuery, FileLocation, LeaseQuery, LeaseState, MarkReply,
+    PatchQuery, PinList, ProblemDetails, SearchQuery, VersionList, VersionQuery, VersionStatusReply, WalkQuery,
+    decode_contents,
 };
 
 #[async_trait]
@@ -55,6 +56,13 @@ impl Drive for HttpDrive {
         timeout: Duration,
     ) -> DriveResult<DriveStream<Bytes>> {
         self.open_version(info.clone()).read_range(range, timeout).await
+    }
+
+    async fn read_files(&self, files: &[FileRead], timeout: Duration) -> DriveResult<Vec<Option<FileContent>>> {
+        let call = Call::new(self, Method::GET, BULK_READ_ROUTE).with_json(&files).with_timeout(timeout);
+        let contents =
+            decode_contents(call.receive_bytes().await?.into()).filter(|contents| contents.len() == files.len());
+        contents.ok_or_else(|| create_lost_reply_error(self, false, "the reply to a bulk read is malformed"))
     }
 
     async fn write_file(

@@ -42,7 +42,7 @@ pub mod wire;
 pub use bases::*;
 pub use endpoint::HttpDrive;
 pub use lease::Lease;
-pub use local_database::open_local_database;
+pub use local_database::{open_local_database, run_transaction};
 pub use min_version::read_at_least;
 pub use moved_files::find_moved_path;
 pub use outages::{is_outage, retry_during_outage, stream_across_outages};

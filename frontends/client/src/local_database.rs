@@ -5,8 +5,8 @@ use std::path::Path;
 use std::time::Duration;
 
 use meshdrive_platform::{create_private_directory, open_directory_lock};
-use rusqlite::Connection;
 use rusqlite::config::DbConfig;
+use rusqlite::{Connection, Transaction, TransactionBehavior};
 
 use crate::sqlite_files::Sidecar;
 
@@ -25,6 +25,19 @@ pub fn open_local_database(path: &Path, schema: &str) -> io::Result<Connection> 
     let directory_lock = open_directory_lock(directory)?;
     directory_lock.lock()?;
     connect(path, schema).map_err(io::Error::other)
+}
+
+/// Runs `function` in one write transaction of `connection`, which is committed unless `function` fails.
+pub fn run_transaction<T, E>(
+    connection: &Connection,
+    function: impl FnOnce() -> Result<T, E>,
+) -> rusqlite::Result<Result<T, E>> {
+    let transaction = Transaction::new_unchecked(connection, TransactionBehavior::Immediate)?;
+    let result = function();
+    if result.is_ok() {
+        transaction.commit()?;
+    }
+    Ok(result)
 }
 
 fn connect(path: &Path, schema: &str) -> rusqlite::Result<Connection> {

@@ -7,9 +7,10 @@ use std::time::Duration;
 use async_trait::async_trait;
 use meshdrive_core::ids::FileKey;
 use meshdrive_core::interface::{
-    Body, ChangeFilter, ChangeList, DirectoryPage, Drive, DriveError, DriveResult, DriveSpace, DriveStream, FileId,
-    FileReader, FileSetPart, HistoryPage, LeaseGrant, LeaseHolder, MoveRequest, NameFilter, PageRequest, PinStatus,
-    ReadOptions, SearchResult, TreeMark, TreeUsage, VersionInfo, VersionRef, VersionStatus, WriteMode, WriteOptions,
+    Body, ChangeFilter, ChangeList, DirectoryPage, Drive, DriveError, DriveResult, DriveSpace, DriveStream,
+    FileContent, FileId, FileRead, FileReader, FileSetPart, HistoryPage, LeaseGrant, LeaseHolder, MoveRequest,
+    NameFilter, PageRequest, PinStatus, ReadOptions, SearchResult, TreeMark, TreeUsage, VersionInfo, VersionRef,
+    VersionStatus, WriteMode, WriteOptions,
 };
 use meshdrive_core::path::DrivePath;
 
@@ -25,6 +26,10 @@ impl Drive for Node {
     async fn open_file(&self, path: &DrivePath, options: ReadOptions) -> DriveResult<Arc<dyn FileReader>> {
         let reader = self.explain_result(self.open_pinned_file(path, options).await, READ_OUTCOME)?;
         Ok(self.explain_read_errors(reader))
+    }
+
+    async fn read_files(&self, files: &[FileRead], timeout: Duration) -> DriveResult<Vec<Option<FileContent>>> {
+        self.services.read_files(files, timeout).await
     }
 
     async fn write_file(

@@ -4,6 +4,7 @@
 //! threads that wait for a disk, on both systems.
 
 mod file_status;
+mod file_system_sync;
 mod names;
 mod open_state;
 mod replacement;
@@ -15,6 +16,7 @@ mod unix;
 mod windows;
 
 pub use file_status::{FileStatus, LocalKind};
+pub use file_system_sync::FileSystemSync;
 pub use names::{escape_name, unescape_name};
 pub use open_state::OpenBlocker;
 #[cfg(unix)]

@@ -8,9 +8,9 @@ use futures::{StreamExt, TryStreamExt};
 use meshdrive_core::ids::FileKey;
 use meshdrive_core::interface::{
     Body, ChangeFilter, ChangeList, Consistency, DirectoryPage, Drive, DriveError, DriveResult, DriveSpace,
-    DriveStream, FileId, FileReader, FileSetPart, HistoryPage, LeaseGrant, LeaseHolder, MoveRequest, NameFilter,
-    PageRequest, PinStatus, ReadOptions, SearchResult, TreeMark, TreeUsage, VersionInfo, VersionRef, VersionStatus,
-    WriteMode, WriteOptions,
+    DriveStream, FileContent, FileId, FileRead, FileReader, FileSetPart, HistoryPage, LeaseGrant, LeaseHolder,
+    MoveRequest, NameFilter, PageRequest, PinStatus, ReadOptions, SearchResult, TreeMark, TreeUsage, VersionInfo,
+    VersionRef, VersionStatus, WriteMode, WriteOptions,
 };
 use meshdrive_core::path::DrivePath;
 
@@ -52,6 +52,10 @@ impl Drive for Services {
 
     async fn open_file(&self, path: &DrivePath, options: ReadOptions) -> DriveResult<Arc<dyn FileReader>> {
         self.open_pinned_file(path, options).await
+    }
+
+    async fn read_files(&self, files: &[FileRead], timeout: Duration) -> DriveResult<Vec<Option<FileContent>>> {
+        self.finish_reply(self.read_small_files(files, timeout).await).await
     }
 
     async fn write_file(

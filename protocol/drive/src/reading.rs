@@ -1,6 +1,7 @@
 //! Reads files. `read` has the steps of one read in order; saves and pins share the rest.
 
 mod budgeted_stream;
+mod bulk;
 mod read;
 mod sequential_source;
 mod windowed_stream;

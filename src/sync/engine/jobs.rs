@@ -152,7 +152,16 @@ impl Engine {
         }
     }
 
-    pub(super) fn finish_job(&mut self, (action, result): (Action, Result<Effects>)) -> Result<()> {
+    /// Applies `first_result` and those of all other finished jobs, whose records then share one transaction.
+    pub(super) fn finish_jobs(&mut self, first_result: (Action, Result<Effects>)) -> Result<()> {
+        self.finish_job(first_result)?;
+        while let Some(result) = self.jobs.tasks.try_join_next() {
+            self.finish_job(result?)?;
+        }
+        Ok(())
+    }
+
+    fn finish_job(&mut self, (action, result): (Action, Result<Effects>)) -> Result<()> {
         let error = match result {
             Ok(Effects { updates, notices, created_paths, renamed_files }) => {
                 self.delays.failures.remove(&action.get_keys()[0]);

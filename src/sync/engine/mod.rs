@@ -36,6 +36,8 @@ use super::watcher::Watcher;
 use crate::sync::model::keys::Key;
 use crate::sync::model::names::list_unit_keys;
 use crate::sync::model::{Schedule, Tree, Update, plan_actions, postpone_moved_deletions};
+use crate::transfer::bulk_fetch::BulkFetcher;
+use crate::transfer::directory_syncs::DirectorySyncs;
 use crate::transfer::secrets::Secrets;
 
 /// How often open files and the root are checked. A file that is open for less time needs no lease.
@@ -147,7 +149,16 @@ impl Engine {
             plan_times: [Instant::now(); 2],
             status: watch::Sender::default(),
             has_met_conflict: false,
-            executor: Arc::new(Executor { control, drive, store, secrets, member, timeout }),
+            executor: Arc::new(Executor {
+                bulk_fetcher: BulkFetcher::start(drive.clone(), timeout),
+                directory_syncs: DirectorySyncs::start(),
+                control,
+                drive,
+                store,
+                secrets,
+                member,
+                timeout,
+            }),
             roots,
         })
     }
@@ -193,7 +204,7 @@ impl Engine {
             tokio::select! {
                 Some(event) = events.recv() => self.handle_remote_event(event),
                 Some(listing) = self.listings.tasks.join_next() => self.finish_listing(listing?)?,
-                Some(job) = self.jobs.tasks.join_next() => self.finish_job(job?)?,
+                Some(job) = self.jobs.tasks.join_next() => self.finish_jobs(job?)?,
                 Some(_) = self.jobs.recovery.join_next() => self.needs_plan = true,
                 Some(key) = self.lease_holders.receive_answer() => self.handle_lease_change(&key)?,
                 () = change_signal.notified(), if !self.needs_plan => self.needs_plan = true,

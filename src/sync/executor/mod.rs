@@ -30,6 +30,8 @@ use super::store::Store;
 use crate::session::allow_missing;
 use crate::sync::model::keys::Key;
 use crate::sync::model::{Action, Update};
+use crate::transfer::bulk_fetch::BulkFetcher;
+use crate::transfer::directory_syncs::DirectorySyncs;
 use crate::transfer::secrets::Secrets;
 
 /// Why an action has to be planned again. It is no fault.
@@ -75,6 +77,8 @@ pub struct Executor {
     pub secrets: Arc<Secrets>,
     pub member: String,
     pub timeout: Duration,
+    pub bulk_fetcher: BulkFetcher,
+    pub directory_syncs: DirectorySyncs,
 }
 
 impl Executor {

@@ -3,7 +3,7 @@
 use anyhow::Result;
 use futures::future::try_join_all;
 use indicatif::ProgressBar;
-use meshdrive_core::interface::{Consistency, FileKind, VersionInfo, VersionRef};
+use meshdrive_core::interface::{Consistency, FileKind, FileRead, VersionInfo, VersionRef};
 use meshdrive_platform::{CAN_PRESERVE_ACCESS_TIME, copy_access, get_path_status, is_any_file_open, set_mode};
 use tempfile::TempPath;
 
@@ -20,7 +20,7 @@ use crate::sync::model::{
 use crate::sync::report::{Change, Notice};
 use crate::sync::store::IntentKind;
 use crate::transfer::batch::acquire_transfer_slot;
-use crate::transfer::fetch::Fetcher;
+use crate::transfer::fetch::{FetchedFile, Fetcher};
 
 /// One part, with what the drive has there.
 struct Download<'a> {
@@ -160,8 +160,13 @@ impl Executor {
             }
         }
         let label = self.find_conflict_label(parts);
+        let has_only_new_files =
+            !replacements.is_empty() && replacements.iter().all(|new| parts[new.index].node.local.is_none());
         let mut placed_files =
             run_blocking(parts, move |parts| replace_files(parts, replacements, select_sharing(parts), &label)).await?;
+        if has_only_new_files {
+            self.directory_syncs.sync_directory(parts[0].get_directory()).await?;
+        }
         for (index, path) in outdated_sidecars {
             keep_outdated_sidecar(&parts[index], &path, &self.find_conflict_label(parts), &mut effects)?;
         }
@@ -242,12 +247,20 @@ impl Executor {
     }
 
     async fn fetch_version(&self, part: &Part, version: &VersionInfo) -> Result<(TempPath, ContentHash)> {
-        let fetcher = Fetcher { timeout: self.timeout, progress: ProgressBar::hidden() };
         let is_replacement = !version.symlink && part.get_local_file().is_some_and(|local| !local.stamp.is_symlink);
         // The owner's permission to read and write is not synchronized.
         let mode = if is_replacement { 0o600 } else { version.mode | 0o600 };
-        let reader = self.control.open_version(VersionInfo { mode, ..version.clone() });
-        let (path, hash, _) = fetcher.fetch_into(&reader, part.get_directory(), &part.local_path).await?;
+        let file = FileRead { path: version.path.clone(), file_id: None, etag: version.etag };
+        let FetchedFile { path, content_hash: hash, .. } = if !version.symlink
+            && let Some((_, fetched)) =
+                self.bulk_fetcher.fetch_into(file, version.size, part.get_directory(), mode).await?
+        {
+            fetched
+        } else {
+            let fetcher = Fetcher { timeout: self.timeout, progress: ProgressBar::hidden() };
+            let reader = self.control.open_version(VersionInfo { mode, ..version.clone() });
+            fetcher.fetch_into(&reader, part.get_directory(), &part.local_path).await?
+        };
         if is_replacement {
             copy_access(&part.local_path, &path, compute_replacement_mode(part, version)?)?;
         }

@@ -130,7 +130,9 @@ impl Exchange<'_> {
     }
 }
 
-/// Applies all `replacements` durably, or none. Returns the new files by the index of their part.
+/// Applies all `replacements`, or none. Returns the new files by the index of their part.
+///
+/// It syncs the directory only before it deletes an old file.
 pub fn replace_files(
     parts: &[Part],
     replacements: Vec<Replacement>,
@@ -182,7 +184,7 @@ pub fn replace_files(
         }
     }
     drop(blockers);
-    if !exchanges.is_empty() {
+    if exchanges.iter().any(|exchange| exchange.get_old_stamp().is_some()) {
         sync_directory(parts[0].get_directory())?;
     }
     for exchange in &exchanges {

@@ -4,9 +4,10 @@ use axum::extract::Query;
 use axum::http::{Method, Uri};
 
 /// Any method is permitted at and below these paths.
-const FILE_ROUTES: [&str; 21] = [
+const FILE_ROUTES: [&str; 22] = [
     "/dav",
     meshdrive_client::POSSESSION_ROUTE,
+    meshdrive_client::wire::BULK_READ_ROUTE,
     "/web",
     "/v1/changes",
     "/v1/conflicts",

@@ -4,6 +4,7 @@
 //! behind the API token, on TCP. [`meshdrive_client::wire`] holds the formats that the server shares with its client.
 
 mod authorization;
+mod bulk_reads;
 mod byte_range;
 mod checksum;
 mod conditions;

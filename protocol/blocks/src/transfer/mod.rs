@@ -40,8 +40,8 @@ use prometheus_client::metrics::counter::Counter;
 use prometheus_client::registry::Registry;
 
 use self::availability::ConfirmationCache;
-pub use self::download::Download;
 use self::download::DownloadState;
+pub use self::download::{Download, SmallFile};
 use self::holder::HolderState;
 pub use self::holder::{ReplicaReference, Sweep, VoteHolder};
 pub use self::memory_budget::{MemoryBudget, MemoryReservation, MemoryShare};

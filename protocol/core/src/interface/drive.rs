@@ -10,9 +10,10 @@ use futures::stream::BoxStream;
 
 use crate::ids::FileKey;
 use crate::interface::{
-    Body, ChangeFilter, ChangeList, Consistency, DirectoryPage, DriveError, DriveResult, DriveSpace, FileId,
-    FileSetPart, HistoryPage, LeaseGrant, LeaseHolder, MoveRequest, NameFilter, PageRequest, PinStatus, ReadOptions,
-    SearchResult, TreeMark, TreeUsage, VersionInfo, VersionRef, VersionStatus, WriteMode, WriteOptions,
+    Body, ChangeFilter, ChangeList, Consistency, DirectoryPage, DriveError, DriveResult, DriveSpace, FileContent,
+    FileId, FileRead, FileSetPart, HistoryPage, LeaseGrant, LeaseHolder, MoveRequest, NameFilter, PageRequest,
+    PinStatus, ReadOptions, SearchResult, TreeMark, TreeUsage, VersionInfo, VersionRef, VersionStatus, WriteMode,
+    WriteOptions,
 };
 use crate::path::DrivePath;
 
@@ -46,6 +47,12 @@ pub trait Drive: Send + Sync {
         }
         reader.read_range(range, timeout).await
     }
+
+    /// Reads up to [`crate::interface::MAX_BULK_READ_FILES`] small versions with few requests.
+    ///
+    /// The result has `None` for each file that is too long, or that one attempt has not delivered. An ordinary read
+    /// then fetches it, or reports the cause.
+    async fn read_files(&self, files: &[FileRead], timeout: Duration) -> DriveResult<Vec<Option<FileContent>>>;
 
     /// Saves a new version of the file at `path`, and creates missing parent directories.
     async fn write_file(

@@ -3,6 +3,7 @@
 //! A running peer implements [`Drive`] and [`Administration`], and so does the HTTP client.
 
 mod administration;
+mod bulk_reads;
 mod connectivity;
 mod drive;
 mod error;
@@ -17,6 +18,7 @@ mod volume_changes;
 mod volumes;
 
 pub use self::administration::*;
+pub use self::bulk_reads::*;
 pub use self::connectivity::*;
 pub use self::drive::*;
 pub use self::error::*;

@@ -25,7 +25,7 @@ use axum::middleware::map_request;
 use axum::response::Response;
 use axum::routing::{get, post};
 use meshdrive_client::POSSESSION_ROUTE;
-use meshdrive_client::wire::{ProblemDetails, UNKNOWN_ROUTE_PREFIX};
+use meshdrive_client::wire::{BULK_READ_ROUTE, ProblemDetails, UNKNOWN_ROUTE_PREFIX};
 use meshdrive_core::interface::DriveError;
 use utoipa_axum::router::UtoipaMethodRouter;
 use utoipa_axum::routes;
@@ -107,6 +107,7 @@ pub fn create_router(backend: Backend) -> Router {
     }
     router
         .route_layer(map_request(parameter_names::check_parameter_names))
+        .route(BULK_READ_ROUTE, get(crate::api::bulk_reads::read_files))
         .route(POSSESSION_ROUTE, get(find_possession))
         .route("/web/comparisons/{*path}", post(compare_upload))
         .route("/web/shapefile-moves", post(move_shapefile))

@@ -309,6 +309,15 @@ impl Fetcher {
         sources
     }
 
+    /// Returns the peer through which `id` enters this site, unless that is this one, and the holder that supplies it.
+    pub(super) fn find_first_sources(&self, id: ObjectId) -> [Option<PeerId>; 2] {
+        self.select_sources(&self.origin, |selector| {
+            let gateway = selector.list_gateways(id).first().copied();
+            let gateway = gateway.or_else(|| self.block_service.find_gateway_laptop(self.origin.file_key));
+            [gateway, selector.list_holders(id, false, self.pattern).first().copied()]
+        })
+    }
+
     fn select_sources<T>(&self, origin: &Origin, select: impl FnOnce(&SourceSelector) -> T) -> T {
         let get_health = |server| self.block_service.get_health(server, self.tolerance);
         let get_link_rate = |server| self.block_service.environment.transport.get_site_link_rate(server);

@@ -10,6 +10,7 @@ mod pipeline;
 mod prefetch;
 mod reply_limiter;
 mod serve;
+mod small_files;
 mod subscriptions;
 
 use std::collections::HashMap;
@@ -30,6 +31,7 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 pub use self::fetcher::{Fetcher, SizedObject};
+pub use self::small_files::SmallFile;
 use crate::transfer::BlockService;
 use crate::transfer::monitor::Tolerance;
 use crate::transfer::policy::placement::Placement;
