@@ -101,6 +101,5 @@ Model-run independent testers noted these at the named builds. Later commits may
 | `failed_copy_does_not_restart_the_retention_period` failed at its setup. The copy probably found the released objects in a cache. | The test drops fetches during that request. |
 | The fault test of `sync` under Wine once left 3 `.meshdrive-partial-` files, at a load average of 200. | Not reproduced under Wine. A file was tried once for each scan, 30 minutes apart, and stayed if it was locked, or left by a later failure. `sync` now tries each one whenever it is idle, and also deletes a read-only one. |
 | An uncontended directory move once got "concurrent writes aborted each attempt", at a load average of 230. | Not reproduced. |
-| A save by rename on the mount leaves a needless copy of `f.new` in the second user's first turn. | Open; 86c0151 does not. |
 | **A panic.** The `field` run of `benchmarks/goals.sh` (seed 62, 88d4f1c) ended with Rust's note on backtraces. The script had deleted the log, so the process is unknown. Such a run also exceeds the script's 90 s, as fd01d72 does when two run at once. | Not reproduced. |
 | With placement merged, collecting one file took 58,508 reads at 47,000 chunks in one run. Four runs before that merge took about 600. | Not explained. A clean restart took 363 reads in that run. |

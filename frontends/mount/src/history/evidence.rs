@@ -53,6 +53,12 @@ impl CallerHistory {
             .filter(|version| version.file_id != current.file_id)
             .map(|version| (version, get_row(version)))
             .find(|(version, row)| row.is_known_to_user(&version.etag.to_string()));
+        // A file that a colleague has renamed away is replaced only at its new name, and is judged there.
+        let is_renamed_away = trace.versions.iter().any(|version| {
+            (version.file_id, version.version) == (current.file_id, current.version + 1)
+                && version.moved_to.is_some()
+                && version.peer != self.own_peer
+        });
         let has_had_file = async || {
             let has_had_name = trace.versions.iter().any(|version| get_row(version).user.get_last_etag().is_some());
             DriveResult::Ok(has_had_name || !trace.is_complete || self.has_had_replaced_directory(path).await?)
@@ -67,7 +73,7 @@ impl CallerHistory {
                 self.update_bases(caller, current, |bases| bases.user.record_read(&current.etag.to_string()))
             }
             // Which version the user has had is unknown, so it can cause a conflict copy, and no refusal.
-            None if is_new_to_user && has_had_file().await? => {
+            None if is_new_to_user && !is_renamed_away && has_had_file().await? => {
                 self.update_bases(caller, current, |bases| bases.user.record_possession(&Etag::UNMATCHED.to_string()))
             }
             _ => {}
