@@ -1,4 +1,4 @@
-//! Request bodies in which a line of JSON describes the raw bytes that follow it: edits and file sets.
+//! Request bodies in which a line of JSON describes the raw bytes that follow it: edits, file sets and batches.
 //!
 //! Unlike multipart, this needs no search for a boundary, so content is neither scanned nor copied.
 
@@ -16,19 +16,19 @@ use crate::api::extract::parse_json;
 /// The longest JSON line. It holds about 170,000 ranges of an edit of a 2 GB file.
 const MAX_LINE_BYTES: usize = 4 << 20;
 
-struct FrameReader {
+pub struct FrameReader {
     stream: stream::Fuse<DriveStream<Bytes>>,
     /// Received and not yet consumed.
     buffer: Bytes,
 }
 
 impl FrameReader {
-    fn new(stream: DriveStream<Bytes>) -> Self {
+    pub fn new(stream: DriveStream<Bytes>) -> Self {
         Self { stream: stream.fuse(), buffer: Bytes::new() }
     }
 
     /// Returns false at the end of the body.
-    async fn fill_buffer(&mut self) -> DriveResult<bool> {
+    pub async fn fill_buffer(&mut self) -> DriveResult<bool> {
         while self.buffer.is_empty() {
             let Some(bytes) = self.stream.try_next().await? else { return Ok(false) };
             self.buffer = bytes;
@@ -37,7 +37,7 @@ impl FrameReader {
     }
 
     /// Returns the parsed line and its length in bytes.
-    async fn read_json_line<T: DeserializeOwned>(&mut self) -> DriveResult<(T, u64)> {
+    pub async fn read_json_line<T: DeserializeOwned>(&mut self) -> DriveResult<(T, u64)> {
         let mut line = Vec::new();
         while !line.ends_with(b"\n") && self.fill_buffer().await? {
             let end = self.buffer.iter().position(|byte| *byte == b'\n').map_or(self.buffer.len(), |index| index + 1);
@@ -50,7 +50,7 @@ impl FrameReader {
     }
 
     /// Returns between 1 and `remaining_bytes` bytes.
-    async fn read_content(&mut self, remaining_bytes: u64) -> DriveResult<Bytes> {
+    pub async fn read_content(&mut self, remaining_bytes: u64) -> DriveResult<Bytes> {
         if !self.fill_buffer().await? {
             return Err(DriveError::InvalidRequest(format!(
                 "the body ends {remaining_bytes} bytes before a part's size"

@@ -157,11 +157,12 @@ export async function readWithOfflineFallback(read, isComplete = () => true) {
  * Asks a quorum for the newest version of a path. Returns null if nothing is there.
  *
  * @param {string} path
+ * @param {(method: string, url: string) => Promise<VersionInfo>} call
  * @returns {Promise<VersionInfo | null>}
  */
-export async function getNewestVersion(path) {
+export async function getNewestVersion(path, call = callApi) {
   try {
-    return await callApi("GET", buildUrl("/v1/info", path, { consistency: "latest" }));
+    return await call("GET", buildUrl("/v1/info", path, { consistency: "latest" }));
   } catch (error) {
     if (hasCode(error, "not_found")) {
       return null;

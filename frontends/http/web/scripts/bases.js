@@ -105,7 +105,7 @@ export async function findStalePart(path, savingPaths) {
   const partPaths = stem ? RECORD_PART_EXTENSIONS.map((extension) => foldPath(`${stem}.${extension}`)) : [];
   const serializeRecord = (/** @type {string} */ partPath) => JSON.stringify(getBaseRecord(partPath));
   const earlierRecords = new Map(partPaths.map((partPath) => [partPath, serializeRecord(partPath)]));
-  const parts = await Promise.all(partPaths.map(getNewestVersion));
+  const parts = await Promise.all(partPaths.map((path) => getNewestVersion(path)));
   const isStale = (/** @type {VersionInfo | null} */ part) => {
     if (!part || savingPaths.has(foldPath(part.path))) {
       return false;

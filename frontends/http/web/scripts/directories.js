@@ -2,6 +2,7 @@
 
 /** @import { FileLocation, VersionInfo } from "#schemas" */
 import { buildUrl, callApi, getNewestVersion, hasCode } from "#scripts/api.js";
+import { callInBatch } from "#scripts/batches.js";
 import { foldPath, getName, joinPath } from "#scripts/paths.js";
 
 /** The directory of an upload no longer exists. */
@@ -95,7 +96,7 @@ export class TargetDirectory {
       const parentPath = parent.path;
       try {
         /** @type {VersionInfo} */
-        const info = await callApi("PUT", buildUrl("/v1/dirs", joinPath(parentPath, this.#name)), { headers });
+        const info = await callInBatch("PUT", buildUrl("/v1/dirs", joinPath(parentPath, this.#name)), { headers });
         this.#path = joinPath(parentPath, this.#name);
         return info.directory_id ?? "";
       } catch (error) {

@@ -17,6 +17,7 @@ import { getParent } from "#scripts/paths.js";
 import { changeRoute, createLink, getRoute, renderBreadcrumbs } from "#scripts/routes.js";
 import { renderSelection, selectedFileIds } from "#scripts/selection.js";
 import { acceptsUploads } from "#scripts/sources.js";
+import { findHome, listVolumeBadges } from "#scripts/volumes.js";
 
 /** This many more rows are added whenever the end of the table comes near. Sorting and filtering cover all entries. */
 const ROWS_PER_STEP = 500;
@@ -92,7 +93,8 @@ function listMatches() {
 function renderListing() {
   const { route, entries, isTruncated } = listing;
   getElement("creation-actions").hidden = !acceptsUploads();
-  const isBehind = status?.ready === false && !status.problems.some(({ code }) => code === "no_space");
+  const isReady = findHome(status, route.path)?.available ?? status?.ready;
+  const isBehind = isReady === false && !status?.problems.some(({ code }) => code === "no_space");
   getElement("old-listing-notice").hidden = !entries || (!listing.mayBeOld && !isBehind);
   getElement("restore-tree").hidden = !canWrite();
   entries?.sort(
@@ -133,7 +135,7 @@ function listBadges({ path, deleted, available, conflict }) {
     return [["bad", deleted ? "deleted" : "unavailable"]];
   }
   const lease = listing.leases.get(path);
-  const badges = listing.route.at ? [] : listOfflineBadges(path);
+  const badges = listing.route.at ? [] : [...listVolumeBadges(status, path), ...listOfflineBadges(path)];
   /** @type {Badge[]} */
   const conflictBadges = conflict
     ? [["bad", `conflict: ${conflict.member}${conflict.other_member ? ` and ${conflict.other_member}` : ""}`]]

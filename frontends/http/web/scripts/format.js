@@ -20,6 +20,17 @@ export function formatTime(nanoseconds) {
   return TIME_FORMAT.format(nanoseconds / 1e6);
 }
 
+/**
+ * Returns a text such as "5 minutes".
+ *
+ * @param {number} seconds
+ */
+export function formatDuration(seconds) {
+  const units = Object.entries({ day: 86_400, hour: 3600, minute: 60 });
+  const [unit, unitSeconds] = units.find(([, unitSeconds]) => seconds >= unitSeconds) ?? ["second", 1];
+  return formatCount(Math.floor(seconds / unitSeconds), unit);
+}
+
 /** Orders "line-2" before "line-10". */
 export const compareNames = new Intl.Collator(undefined, { numeric: true }).compare;
 

@@ -1,9 +1,10 @@
-/** The view of sites, peers and problems. */
+/** The view of volumes, sites, peers and problems. */
 
 /** @import { PeerInfo, PeerList, SiteStatus, Status } from "#schemas" */
 import { callApi } from "#scripts/api.js";
 import { createElement, filterItems, getElement, renderList } from "#scripts/dom.js";
 import { compareNames } from "#scripts/format.js";
+import { renderVolumes } from "#scripts/volumes.js";
 
 /** A fleet has thousands of peers. Those that need attention sort first, and the filter reaches the others. */
 const MAX_RENDERED_PEERS = 100;
@@ -22,7 +23,9 @@ let peers = [];
  * @param {Status} status
  * @param {AbortSignal} signal
  */
-export async function refreshHealth({ problems, sites }, signal) {
+export async function refreshHealth(status, signal) {
+  const { problems, sites } = status;
+  renderVolumes(status);
   renderList("problems", problems, ({ detail, remedy }) =>
     createElement("p", "notice warning", createElement("strong", "", detail), createElement("br", ""), remedy),
   );

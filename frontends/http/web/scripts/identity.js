@@ -37,12 +37,15 @@ export async function refreshIdentity(signal) {
   }
   access = await callApi("GET", "/web/access", { signal });
   status = newStatus;
-  const { drive, member, peer, site, ready, problems } = status;
+  const { drive, member, peer, site, ready, problems, volumes = [] } = status;
   role = members.find(({ name }) => name === member)?.role;
   document.title = `${drive} – meshdrive`;
   setText("identity", `${drive}: ${member} on ${peer} at ${site}${canWrite() ? "" : " (read only)"}`);
+  const homePaths = volumes.filter((volume) => volume.site && volume.available).map((volume) => volume.path);
   const [className, textContent] = !ready
-    ? ["bad", "Not ready"]
+    ? homePaths.length > 0
+      ? ["warning", `Ready only in ${homePaths.length > 2 ? `${homePaths.length} volumes` : homePaths.join(" and ")}`]
+      : ["bad", "Not ready"]
     : problems.length > 0
       ? ["warning", "Needs attention"]
       : ["good", "Ready"];

@@ -13,6 +13,7 @@ import {
   isOutage,
 } from "#scripts/api.js";
 import { classifyBase, compareWithLastUpload, findStalePart, getBaseRecord, recordUpload } from "#scripts/bases.js";
+import { callInBatch } from "#scripts/batches.js";
 import { computeChecksum } from "#scripts/checksum.js";
 import { MissingDirectoryError } from "#scripts/directories.js";
 import { describeDeletion, describeError, formatSize, formatTime } from "#scripts/format.js";
@@ -163,7 +164,7 @@ export class Upload {
     if (!file) {
       return this.#setState("saved", "Created");
     }
-    const newest = await getNewestVersion(path);
+    const newest = await getNewestVersion(path, callInBatch);
     const deletion = newest || getBaseRecord(path).minVersion === 0 ? undefined : await findDeletion(path);
     const stalePart = newest?.kind === "file" ? await findStalePart(path, savingPaths) : undefined;
     let base = stalePart ? "older" : newest?.kind === "file" ? classifyBase(newest, file) : "newest";
@@ -265,7 +266,7 @@ export class Upload {
       let saved;
       savingPaths.add(foldPath(path));
       try {
-        saved = await callApi("PUT", buildUrl("/v1/files", path), options);
+        saved = await callInBatch("PUT", buildUrl("/v1/files", path), options);
       } catch (error) {
         if (!signal.aborted) {
           // A request reports an unreadable file as a network error.

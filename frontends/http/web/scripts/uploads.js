@@ -2,14 +2,16 @@
 
 /** @import { TargetDirectory } from "#scripts/directories.js" */
 /** @import { UploadState } from "#scripts/upload.js" */
+import { MAX_BATCHED_BODY_BYTES, MAX_BATCH_LENGTH } from "#scripts/batches.js";
 import { createElement, getElement, renderList, setText } from "#scripts/dom.js";
 import { formatCount } from "#scripts/format.js";
 import { createButton, showMessage } from "#scripts/messages.js";
 import { requestRefresh } from "#scripts/routes.js";
 import { Upload } from "#scripts/upload.js";
 
-/** A browser opens 6 connections to a host. The other half keeps the page responsive. */
-const MAX_CONCURRENT_UPLOADS = 3;
+/** A browser opens 6 connections to a host. Batches take 2, and one keeps the page responsive. */
+const MAX_LARGE_UPLOADS = 3;
+const MAX_SMALL_UPLOADS = 2 * MAX_BATCH_LENGTH;
 const MAX_RENDERED_UPLOADS = 200;
 const RENDER_INTERVAL_MS = 100;
 /** A page cannot keep a file across a reload, so it keeps a reminder under this key. */
@@ -65,9 +67,14 @@ function handleChange() {
 }
 
 function dispatchUploads() {
-  for (const upload of listUploads("queued").slice(0, MAX_CONCURRENT_UPLOADS - listUploads("running").length)) {
-    void upload.runStep();
-  }
+  const isLarge = (/** @type {Upload} */ { file }) => (file?.size ?? 0) > MAX_BATCHED_BODY_BYTES;
+  const [queued, running] = [listUploads("queued"), listUploads("running")];
+  const largeCount = running.filter(isLarge).length;
+  const nextUploads = [
+    ...queued.filter(isLarge).slice(0, MAX_LARGE_UPLOADS - largeCount),
+    ...queued.filter((upload) => !isLarge(upload)).slice(0, MAX_SMALL_UPLOADS - (running.length - largeCount)),
+  ];
+  nextUploads.forEach((upload) => void upload.runStep());
   isDispatchScheduled = false;
   if (listUploads("running").length === 0) {
     requestRefresh();

@@ -16,6 +16,7 @@ import {
   downloadRow,
   env,
   findEntry,
+  openDirectory,
   page,
   runAsColleague,
   servePage,
@@ -93,6 +94,26 @@ test("the health view puts failures first among 2,400 peers", async (context) =>
   assert.match(await page.locator("#peers tr").first().innerText(), /peer-77.*unreachable/);
   await page.getByLabel("Filter peers").fill("PEER-2399");
   await page.getByText("1 of 2400 peers shown").waitFor();
+});
+
+test("volumes show their availability and the bytes that exist only at their homes", async (context) => {
+  const proxy = await openThroughProxy(context);
+  const headers = { Authorization: `Bearer ${url.split("=")[1]}`, Connection: "close" };
+  const status = await (await fetch(new URL("/v1/status", url), { headers })).json();
+  const volumes = [
+    { path: "camp", site: "calama", available: true, single_site_bytes: 3 << 20, oldest_single_site_seconds: 7300 },
+    { path: "north", site: "kiruna", available: false },
+  ];
+  const reply = JSON.stringify({ ...status, ready: false, volumes });
+  proxy.intercept = (request, response) => request.url === "/v1/status" && response.end(reply);
+  await waitForText("Ready only in camp");
+  await openDirectory("camp");
+  assert.equal(await page.locator("#old-listing-notice").isVisible(), false);
+  await page.locator("#breadcrumbs a").first().click();
+  await waitForText("3.0 MiB only at calama, the oldest for 2 hours", findEntry("camp"));
+  await page.locator("#old-listing-notice").waitFor();
+  await page.locator("#health-tab").click();
+  await waitForText("Unavailable, home at kiruna");
 });
 
 test("an admin invites, demotes and removes members, and a reader is offered no write", async () => {

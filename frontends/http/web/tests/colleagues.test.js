@@ -54,10 +54,10 @@ test("a cancelled download does not make an edit of a large older version curren
 test("uploads whose replies are lost are reported as saved, once each", async (context) => {
   const proxy = await openThroughProxy(context);
   await openDirectory("lost");
-  proxy.intercept = (request) => {
+  proxy.intercept = (request, _, { body, saveCount }) => {
     const { method, headers } = request;
     const dropReply = (reply) => reply.resume() && request.socket.destroy();
-    return method === "PUT" && request.pipe(createRequest(new URL(request.url, url), { method, headers }, dropReply));
+    return saveCount > 0 && body.pipe(createRequest(new URL(request.url, url), { method, headers }, dropReply));
   };
   await page.locator("#file-input").setInputFiles(["a", "b", "c", "d"].map((name) => writeLocalFile(name, name)));
   await waitUntil(() => listLatest("lost").length === 4);
@@ -69,23 +69,25 @@ test("uploads whose replies are lost are reported as saved, once each", async (c
 test("an upload follows the rename of its directory, and asks after its deletion", async (context) => {
   const proxy = await openThroughProxy(context);
   const uploadDuring = async (args) => {
-    let saveCount = 0;
-    proxy.intercept = ({ method }) => method === "PUT" && ++saveCount === 5 && void runAsColleague(args);
-    const names = Array.from({ length: 12 }, (_, index) => `${args[0]}-${index}`);
+    // A batch has at most 64 saves, so some precede the command.
+    let totalCount = 0;
+    proxy.intercept = (_request, _response, { saveCount }) =>
+      totalCount < 70 && (totalCount += saveCount) >= 70 && void runAsColleague(args);
+    const names = Array.from({ length: 150 }, (_, index) => `${args[0]}-${index}`);
     await page.locator("#file-input").setInputFiles(names.map((name) => writeLocalFile(name, name)));
   };
   await openDirectory("survey");
   await uploadDuring(["mv", "survey", "survey 2"]);
-  await waitForText("12 saved");
+  await waitForText("150 saved");
   await page.getByText("survey was renamed to survey 2").first().waitFor();
-  assert.equal(listLatest("survey 2").length, 12);
+  assert.equal(listLatest("survey 2").length, 150);
   assert.throws(() => listLatest("survey"));
 
   runAsColleague(["rm", "-r", "survey 2"]);
   await chooseUpload("late", "x");
   await waitForText("The directory survey was renamed or deleted");
   await clickButton("Create again");
-  await waitForText("13 saved");
+  await waitForText("151 saved");
   assert.deepEqual(listLatest("survey"), ["late"]);
 });
 

@@ -196,6 +196,19 @@ test("one undecided upload among 21 stays in view", async () => {
   await waitForText("Upload again: batch/0.csv");
 });
 
+test("many small uploads share requests, and survive the loss of one", async (context) => {
+  const proxy = await openThroughProxy(context);
+  await openDirectory("many");
+  const paths = Array.from({ length: 200 }, (_, index) => writeLocalFile(`many/${index}.csv`, "x".repeat(index)));
+  let batchCount = 0;
+  proxy.intercept = (request) => request.url === "/web/batches" && ++batchCount === 3 && request.socket.destroy();
+  await page.locator("#file-input").setInputFiles(paths);
+  await waitForText("200 saved");
+  runAsColleague(["check", dirname(paths[0]), "many"]);
+  const requestCount = proxy.replies.filter(({ url }) => /^\/(web\/batches|v1\/(files|info)\/many\/)/.test(url)).length;
+  assert.ok(requestCount < 200, `400 calls took ${requestCount} requests`);
+});
+
 test("a long upload continues by itself after an outage", async (context) => {
   const proxy = await openThroughProxy(context);
   proxy.intercept = (request) => request.method === "PUT" && request.destroy();

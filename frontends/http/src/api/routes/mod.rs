@@ -34,7 +34,7 @@ pub use self::reads::{Delivery, respond_with_content};
 use crate::api::Backend;
 use crate::api::error::{ApiError, respond_with_problem};
 use crate::api::possessions::find_possession;
-use crate::api::web::{compare_upload, move_shapefile, restore_shapefile};
+use crate::api::web::{BatchRunner, compare_upload, move_shapefile, restore_shapefile, run_batch};
 
 pub(crate) fn list_routes() -> Vec<UtoipaMethodRouter<Backend>> {
     vec![
@@ -105,8 +105,9 @@ pub fn create_router(backend: Backend) -> Router {
             router = router.route(&pattern, handlers.clone());
         }
     }
-    router
-        .route_layer(map_request(parameter_names::check_parameter_names))
+    let api = router.route_layer(map_request(parameter_names::check_parameter_names));
+    let batch_runner = BatchRunner::new(api.clone().with_state(backend.clone()));
+    api.route("/web/batches", post(run_batch).with_state(batch_runner))
         .route(BULK_READ_ROUTE, get(crate::api::bulk_reads::read_files))
         .route(POSSESSION_ROUTE, get(find_possession))
         .route("/web/comparisons/{*path}", post(compare_upload))

@@ -1,5 +1,6 @@
 //! The web page, and the routes that exist only for it.
 
+mod batches;
 mod comparisons;
 mod download_links;
 mod forwarding;
@@ -7,6 +8,7 @@ mod page;
 mod shapefile_moves;
 mod shapefile_restores;
 
+pub use batches::{BatchRunner, run_batch};
 pub use comparisons::compare_upload;
 pub use download_links::{LinkSigner, create_download_link};
 pub use forwarding::forward_tree_changes;

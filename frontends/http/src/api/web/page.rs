@@ -20,6 +20,7 @@ macro_rules! include_modules {
 const MODULES: &[(&str, &str)] = include_modules![
     "api",
     "bases",
+    "batches",
     "changes",
     "checksum",
     "conflicts",
@@ -42,7 +43,8 @@ const MODULES: &[(&str, &str)] = include_modules![
     "selection",
     "sources",
     "upload",
-    "uploads"
+    "uploads",
+    "volumes"
 ];
 
 /// Returns the page. It holds nothing about the drive: its scripts ask for the token and then call the API.
