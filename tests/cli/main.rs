@@ -21,6 +21,7 @@ mod mount_qgis;
 mod mount_rules;
 mod mount_shapefiles;
 mod mount_stale_saves;
+mod mount_transfers;
 mod mounted_user;
 mod saving;
 mod setup;

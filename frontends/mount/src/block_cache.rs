@@ -11,6 +11,7 @@ use hashlink::LruCache;
 use meshdrive_client::retry_during_outage;
 use meshdrive_core::interface::{Drive, DriveError, DriveResult, Etag, VersionInfo};
 use parking_lot::Mutex;
+use rangemap::RangeSet;
 use tokio_util::task::AbortOnDropHandle;
 
 /// The default chunk size, so that a small read fetches one chunk.
@@ -22,6 +23,11 @@ const MIN_COPIED_BLOCKS: u64 = 6;
 /// Enough for four sequential readers. The kernel's page cache keeps what has been read.
 const CACHED_BLOCK_COUNT: usize = 96;
 
+/// The versions whose reads are tracked.
+const MAX_TRACKED_VERSIONS: usize = 64;
+/// Beyond this many separate ranges, the reads of a version are random, and their record begins again.
+const MAX_TRACKED_RANGES: usize = 1024;
+
 type Block = Shared<BoxFuture<'static, DriveResult<Bytes>>>;
 
 pub struct BlockCache {
@@ -29,11 +35,24 @@ pub struct BlockCache {
     timeout: Duration,
     /// By etag and block index. Evicting a block that no one waits for cancels its fetch.
     blocks: Mutex<LruCache<(Etag, u64), Block>>,
+    /// What has been read of each version, until that is all of it. The kernel's requests can arrive out of order.
+    read_ranges: Mutex<LruCache<Etag, RangeSet<u64>>>,
+}
+
+/// Returns the number of blocks to fetch ahead of a reader that has read all of `run`.
+///
+/// A program that begins at the start usually reads the whole file. Any other may be reading a tile or a record, so it
+/// gets at most half of what it has read.
+fn count_blocks_ahead(run: Range<u64>) -> u64 {
+    let window_bytes =
+        if run.start == 0 { run.end.saturating_sub(BLOCK_BYTES / 4) * 4 } else { (run.end - run.start) / 2 };
+    (window_bytes / BLOCK_BYTES).min(MAX_READ_AHEAD_BLOCKS)
 }
 
 impl BlockCache {
     pub fn new(drive: Arc<dyn Drive>, timeout: Duration) -> Self {
-        Self { drive, timeout, blocks: Mutex::new(LruCache::new(CACHED_BLOCK_COUNT)) }
+        let (blocks, read_ranges) = (LruCache::new(CACHED_BLOCK_COUNT), LruCache::new(MAX_TRACKED_VERSIONS));
+        Self { drive, timeout, blocks: Mutex::new(blocks), read_ranges: Mutex::new(read_ranges) }
     }
 
     /// Returns `range` of `version`, clipped to its size.
@@ -43,10 +62,8 @@ impl BlockCache {
         while offset < end {
             let (index, start) = (offset / BLOCK_BYTES, offset % BLOCK_BYTES);
             let block = self.request_block(version, index);
-            if start == 0 {
-                self.read_ahead(version, index);
-            }
             let length = (end - offset).min(BLOCK_BYTES - start);
+            self.read_ahead(version, offset..offset + length);
             let block = block.or_else(|error| self.retry_block(version, index, error)).await?;
             parts.push(block.slice(start as usize..(start + length) as usize));
             offset += length;
@@ -68,12 +85,25 @@ impl BlockCache {
         result.inspect_err(|_| _ = self.blocks.lock().remove(&(version.etag, index - 1)))
     }
 
-    /// The window doubles with each consecutive block, so a random read fetches nothing extra.
-    fn read_ahead(&self, version: &VersionInfo, index: u64) {
-        let is_cached = |index: &u64| self.blocks.lock().contains_key(&(version.etag, *index));
-        let run_length = (0..index).rev().take(MAX_READ_AHEAD_BLOCKS.ilog2() as usize).take_while(is_cached).count();
-        for next_index in index + 1..version.size.div_ceil(BLOCK_BYTES).min(index + (1 << run_length)) {
-            drop(self.request_block(version, next_index));
+    /// Records the read of `range`, which is within one block, and requests the blocks that a sequential reader needs next.
+    fn read_ahead(&self, version: &VersionInfo, range: Range<u64>) {
+        if version.size <= BLOCK_BYTES {
+            return;
+        }
+        let run = {
+            let mut read_ranges = self.read_ranges.lock();
+            let ranges = read_ranges.remove(&version.etag).filter(|ranges| ranges.len() < MAX_TRACKED_RANGES);
+            let mut ranges = ranges.unwrap_or_default();
+            ranges.insert(range.clone());
+            let run = ranges.get(&range.start).cloned().unwrap_or_default();
+            if run != (0..version.size) {
+                read_ranges.insert(version.etag, ranges);
+            }
+            run
+        };
+        let next_indexes = range.start / BLOCK_BYTES + 1..version.size.div_ceil(BLOCK_BYTES);
+        for index in next_indexes.take(count_blocks_ahead(run.start..range.end) as usize) {
+            drop(self.request_block(version, index));
         }
     }
 

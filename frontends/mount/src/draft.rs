@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{StreamExt, stream};
-use meshdrive_core::interface::{Body, DriveError, WriteMode};
+use meshdrive_core::interface::{Body, DriveError, VersionInfo, WriteMode};
 use rangemap::RangeSet;
 use rustix::io::Errno;
 
@@ -25,10 +25,12 @@ const MAX_EDIT_RANGE_COUNT: usize = 65_536;
 pub struct Draft {
     file: Arc<EncryptedFile>,
     size: u64,
-    /// Where `file` has the content. Elsewhere the saved version has it.
+    /// Where `file` has the content. Elsewhere `origin` has it, or else the saved version.
     local_ranges: RangeSet<u64>,
-    /// The part of `local_ranges` that is not saved.
+    /// The ranges that are not saved. Without `origin` they are part of `local_ranges`.
     dirty_ranges: RangeSet<u64>,
+    /// The version that was copied into the draft by reference, until the next save.
+    origin: Option<Arc<VersionInfo>>,
     /// Whether `file` belongs to an unsaved edit, and so must not change.
     is_read_only: bool,
     /// The length of the prefix that has not changed since [`Self::take_unchanged_size`].
@@ -43,6 +45,7 @@ impl Draft {
             size,
             local_ranges: RangeSet::new(),
             dirty_ranges: RangeSet::new(),
+            origin: None,
             is_read_only: false,
             unchanged_size: 0,
         }
@@ -62,6 +65,28 @@ impl Draft {
         self.file.set_size(size)?;
         self.resize_ranges(size);
         Ok(())
+    }
+
+    /// Makes the first `size` bytes of `origin` the content. The draft must be empty, or a shorter copy of `origin`.
+    pub fn set_origin(&mut self, origin: Arc<VersionInfo>, size: u64) -> io::Result<()> {
+        self.set_size(size)?;
+        self.local_ranges.clear();
+        self.origin = Some(origin);
+        Ok(())
+    }
+
+    pub fn get_origin(&self) -> Option<&Arc<VersionInfo>> {
+        self.origin.as_ref()
+    }
+
+    /// Returns the origin if the content is a prefix of it.
+    pub fn get_unchanged_origin(&self) -> Option<&Arc<VersionInfo>> {
+        self.get_origin().filter(|_| self.local_ranges.is_empty())
+    }
+
+    /// Call it once the local file has all content.
+    pub fn remove_origin(&mut self) {
+        self.origin = None;
     }
 
     /// Returns a draft of `size` bytes, and leaves the local file as it is. Call [`Self::set_size`] before writing to it.
@@ -96,7 +121,7 @@ impl Draft {
             .collect()
     }
 
-    /// Returns the ranges that only the saved version has.
+    /// Returns the ranges that only the origin or the saved version has.
     pub fn list_missing_ranges(&self) -> Vec<Range<u64>> {
         self.local_ranges.gaps(&(0..self.size)).collect()
     }
@@ -161,9 +186,9 @@ impl Draft {
         Ok(missing_ranges)
     }
 
-    /// Returns whether the changes are too scattered for [`Self::create_write`].
-    pub fn has_too_many_ranges(&self) -> bool {
-        self.dirty_ranges.len() > MAX_EDIT_RANGE_COUNT
+    /// Returns whether the changes are local, and few enough for [`Self::create_write`].
+    pub fn can_create_write(&self) -> bool {
+        self.origin.is_none() && self.dirty_ranges.len() <= MAX_EDIT_RANGE_COUNT
     }
 
     /// Returns the write that turns the saved version into this draft. It carries only the bytes that changed.
@@ -176,6 +201,7 @@ impl Draft {
 
     pub fn mark_saved(&mut self) {
         self.dirty_ranges.clear();
+        self.remove_origin();
     }
 }
 

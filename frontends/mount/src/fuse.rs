@@ -9,12 +9,13 @@ use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use fuser::asynchronous::{
-    AsyncFilesystem, AttrResponse, DirEntList, DirEntListBuilder, EntryResponse, LockResponse, OpenResponse,
+    AsyncFilesystem, AttrResponse, DirEntPlusList, DirEntPlusListBuilder, EntryResponse, LockResponse, OpenResponse,
     ReadResponse, RequestContext as Context, Result, StatfsResponse, WriteData,
 };
 use fuser::{
-    Errno, FileAttr, FileHandle, FileType, FopenFlags, Forget, Generation, INodeNo, InitFlags, KernelConfig, LockOwner,
-    LockType, Mode, OpenFlags, Owner, RenameFlags, SecurityContext, SetAttr, TimeOrNow, WriteFlags,
+    CopyFileRangeFlags, Errno, FileAttr, FileHandle, FileType, FopenFlags, Forget, Generation, INodeNo, InitFlags,
+    KernelConfig, LockOwner, LockType, Mode, OpenFlags, Owner, RenameFlags, SecurityContext, SetAttr, TimeOrNow,
+    WriteFlags,
 };
 use meshdrive_client::shapefile::PartName;
 use rustix::fs::OFlags;
@@ -22,8 +23,9 @@ use rustix::fs::OFlags;
 use crate::inodes::{Inode, Metadata};
 use crate::kernel_entries::{LONG_TTL, SHORT_TTL};
 use crate::locks::{FileLock, LockKind};
+use crate::metadata_cache::Epoch;
 use crate::sqlite::Sidecar;
-use crate::volume::{AttributeChanges, MIN_CACHED_NAME_COUNT, Volume, get_current_time, select_file_type};
+use crate::volume::{AttributeChanges, ListedEntry, MIN_CACHED_NAME_COUNT, Volume, get_current_time, select_file_type};
 
 /// The size of a read or write that the mount asks programs to use, and the largest that the kernel sends.
 const PREFERRED_IO_BYTES: u32 = 1 << 20;
@@ -108,6 +110,31 @@ impl FuseAdapter {
         EntryResponse::new(select_attribute_ttl(inode, SHORT_TTL), entry_ttl, describe_inode(inode), Generation(0))
     }
 
+    /// Describes the entry `name` of `parent`, which is the same for all callers and was current in `epoch`.
+    fn describe_common_entry(
+        &self,
+        epoch: Option<Epoch>,
+        parent: INodeNo,
+        name: &OsStr,
+        inode: &Inode,
+    ) -> EntryResponse {
+        if !self.0.grant_long_ttl(epoch, parent, name, inode) {
+            return self.describe_entry(inode);
+        }
+        EntryResponse::new(select_attribute_ttl(inode, LONG_TTL), LONG_TTL, describe_inode(inode), Generation(0))
+    }
+
+    /// Returns false if `builder` is full.
+    fn add_listed_entry(&self, builder: &mut DirEntPlusListBuilder, directory: &Inode, entry: &ListedEntry) -> bool {
+        let ListedEntry { name, file_type, number, next_offset, .. } = *entry;
+        let Some((inode, epoch)) = self.0.resolve_entry(directory, entry) else {
+            return builder.add_without_attr(next_offset, name, number, file_type).is_ok();
+        };
+        let response = self.describe_common_entry(Some(epoch), directory.number, name.as_ref(), &inode);
+        let result = builder.add(next_offset, name, &response);
+        result.inspect_err(|_| self.0.inodes.lock().remove_references(inode.number, 1)).is_ok()
+    }
+
     /// `mv` sees two serial numbers for two spellings, because it refuses to rename a file to itself.
     async fn describe_attributes(&self, context: &Context, inode: &Inode) -> AttrResponse {
         let is_shared =
@@ -158,6 +185,7 @@ impl AsyncFilesystem for FuseAdapter {
         // Without KILLPRIV_V2 the kernel asks for an extended attribute before each write.
         let capabilities = InitFlags::FUSE_ATOMIC_O_TRUNC
             | InitFlags::FUSE_PARALLEL_DIROPS
+            | InitFlags::FUSE_DO_READDIRPLUS
             | InitFlags::FUSE_HANDLE_KILLPRIV_V2
             | InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP
             | InitFlags::FUSE_POSIX_LOCKS
@@ -180,11 +208,7 @@ impl AsyncFilesystem for FuseAdapter {
         }
         let is_common = !is_unit_file(&inode)
             || PartName::parse(&inode.get_path()).is_some_and(|part| self.0.is_common_part(&part, &inode));
-        if is_common && self.0.grant_long_ttl(epoch, parent, name, &inode) {
-            let attribute_ttl = select_attribute_ttl(&inode, LONG_TTL);
-            return Ok(EntryResponse::new(attribute_ttl, LONG_TTL, describe_inode(&inode), Generation(0)));
-        }
-        Ok(self.describe_entry(&inode))
+        Ok(self.describe_common_entry(epoch.filter(|_| is_common), parent, name, &inode))
     }
 
     async fn forget(&self, forgets: &[Forget]) {
@@ -368,6 +392,26 @@ impl AsyncFilesystem for FuseAdapter {
         Ok(data.len() as u32)
     }
 
+    async fn copy_file_range(
+        &self,
+        context: &Context,
+        _: INodeNo,
+        source_handle: FileHandle,
+        source_offset: u64,
+        _: INodeNo,
+        handle: FileHandle,
+        offset: u64,
+        length: u64,
+        _: CopyFileRangeFlags,
+    ) -> Result<u64> {
+        if source_offset != offset {
+            return Err(Errno::EOPNOTSUPP);
+        }
+        let (source, file) = (self.0.get_open_file(source_handle)?, self.0.get_open_file(handle)?);
+        self.0.record_writing_thread(&file, context.pid()).await;
+        Ok(self.0.copy_range(&source, &file, offset..offset.saturating_add(length)).await?)
+    }
+
     async fn flush(&self, context: &Context, number: INodeNo, handle: FileHandle, owner: LockOwner) -> Result<()> {
         let result = self.0.flush_file(context.pid(), &*self.0.get_open_file(handle)?, owner).await;
         self.0
@@ -436,20 +480,18 @@ impl AsyncFilesystem for FuseAdapter {
         Ok(OpenResponse::new(handle, FopenFlags::empty()))
     }
 
-    async fn readdir(
+    async fn readdirplus(
         &self,
         _: &Context,
         number: INodeNo,
         handle: FileHandle,
         offset: u64,
-        mut builder: DirEntListBuilder,
-    ) -> Result<DirEntList> {
+        mut builder: DirEntPlusListBuilder,
+    ) -> Result<DirEntPlusList> {
         let _call = self.0.kernel_entries.begin_directory_call();
         let directory = self.0.get_inode(number)?;
-        let listing = self.0.read_directory(&directory, handle, offset, |entry| {
-            builder.add(entry.next_offset, entry.name, entry.number, entry.file_type).is_ok()
-        });
-        listing.await?;
+        let add_entry = |entry: ListedEntry| self.add_listed_entry(&mut builder, &directory, &entry);
+        self.0.read_directory(&directory, handle, offset, add_entry).await?;
         Ok(builder.build())
     }
 

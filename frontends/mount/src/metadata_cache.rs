@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use fuser::{FileHandle, INodeNo};
+use fuser::INodeNo;
 use hashlink::LruCache;
 use meshdrive_core::interface::{DirectoryEntry, FileId, VersionInfo};
 use meshdrive_core::path::DrivePath;
@@ -18,21 +18,25 @@ const MAX_LISTING_COUNT: usize = 65_536;
 
 pub type Epoch = u64;
 
-enum Listing {
-    /// This handle is reading the directory, which has not changed since it began.
-    Pending(FileHandle),
-    /// Sorted by name.
-    Complete(Arc<[DirectoryEntry]>),
+/// Identifies one pass over the pages of a directory.
+pub type ListingId = u64;
+
+/// A listing of a directory that has not changed since that listing began.
+struct Listing {
+    id: ListingId,
+    /// Sorted by name, and absent until the last page.
+    entries: Option<Arc<[DirectoryEntry]>>,
 }
 
 impl Listing {
     fn get_entry_count(&self) -> usize {
-        if let Self::Complete(entries) = self { entries.len() } else { 0 }
+        self.entries.as_ref().map_or(0, |entries| entries.len())
     }
 }
 
 pub struct MetadataCache {
     last_epoch: Epoch,
+    last_listing_id: ListingId,
     is_enabled: bool,
     /// The file ID and the version of the last change, by folded path.
     reported_versions: LruCache<String, (FileId, u64)>,
@@ -43,7 +47,7 @@ pub struct MetadataCache {
 impl MetadataCache {
     pub fn new() -> Self {
         let (reported_versions, listings) = (LruCache::new(MAX_REPORTED_VERSIONS), LruCache::new_unbounded());
-        Self { last_epoch: 0, is_enabled: false, reported_versions, listings, entry_count: 0 }
+        Self { last_epoch: 0, last_listing_id: 0, is_enabled: false, reported_versions, listings, entry_count: 0 }
     }
 
     pub fn get_epoch(&self) -> Option<Epoch> {
@@ -72,36 +76,39 @@ impl MetadataCache {
         reported.is_none_or(|(reported_id, reported_version)| *reported_id == file_id && *reported_version <= version)
     }
 
-    pub fn get_listing(&mut self, directory: INodeNo) -> Option<Arc<[DirectoryEntry]>> {
-        match self.listings.get(&directory)? {
-            Listing::Complete(entries) => Some(Arc::clone(entries)),
-            Listing::Pending(_) => None,
-        }
+    pub fn get_listing(&mut self, directory: INodeNo) -> Option<(ListingId, Arc<[DirectoryEntry]>)> {
+        let listing = self.listings.get(&directory)?;
+        Some((listing.id, listing.entries.clone()?))
     }
 
-    /// Call it before `handle` requests the first page of `directory`.
-    pub fn begin_listing(&mut self, directory: INodeNo, handle: FileHandle) {
+    /// Call it before the request for the first page of `directory`.
+    pub fn begin_listing(&mut self, directory: INodeNo) -> ListingId {
+        self.last_listing_id += 1;
         if self.is_enabled {
-            self.insert_listing(directory, Listing::Pending(handle));
+            self.insert_listing(directory, Listing { id: self.last_listing_id, entries: None });
         }
+        self.last_listing_id
+    }
+
+    /// Returns whether no change of `directory` can have been missed or reported since the listing `id` began.
+    pub fn is_unchanged(&self, directory: INodeNo, id: ListingId) -> bool {
+        self.listings.peek(&directory).is_some_and(|listing| listing.id == id)
     }
 
     /// Caches `entries`, unless the directory at `path` has changed since [`Self::begin_listing`].
     pub fn complete_listing(
         &mut self,
         (directory, path): (INodeNo, &DrivePath),
-        handle: FileHandle,
+        id: ListingId,
         mut entries: Vec<DirectoryEntry>,
     ) {
         let is_current = |entry: &DirectoryEntry| {
             let version = path.join(&entry.name).ok().zip(entry.version);
             version.is_some_and(|(path, version)| self.is_current(&path, entry.file_id, version))
         };
-        if matches!(self.listings.peek(&directory), Some(Listing::Pending(reader)) if *reader == handle)
-            && entries.iter().all(is_current)
-        {
+        if self.is_unchanged(directory, id) && entries.iter().all(is_current) {
             entries.sort_unstable_by(|left, right| left.name.cmp(&right.name));
-            self.insert_listing(directory, Listing::Complete(entries.into()));
+            self.insert_listing(directory, Listing { id, entries: Some(entries.into()) });
         }
     }
 
@@ -129,10 +136,10 @@ mod tests {
 
     /// Lists `plan` in `version`, with `interruption` during the listing. Returns whether the listing is cached.
     fn list_plan(cache: &mut MetadataCache, version: u64, interruption: impl FnOnce(&mut MetadataCache)) -> bool {
-        cache.begin_listing(DIRECTORY, FileHandle(1));
+        let id = cache.begin_listing(DIRECTORY);
         interruption(cache);
         let entry = DirectoryEntry { name: "Plan".to_owned(), version: Some(version), ..DirectoryEntry::default() };
-        cache.complete_listing((DIRECTORY, &DrivePath::ROOT), FileHandle(1), vec![entry]);
+        cache.complete_listing((DIRECTORY, &DrivePath::ROOT), id, vec![entry]);
         cache.get_listing(DIRECTORY).is_some()
     }
 

@@ -1,5 +1,6 @@
 //! What the mount reads from its peer: local data while the peer is offline, and never an older version than before.
 
+use std::collections::HashMap;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,7 +10,7 @@ use hashlink::LruCache;
 use meshdrive_client::{HttpDrive, PossessionQuery, VersionOrder, compare_versions};
 use meshdrive_core::interface::{
     Administration, Consistency, DirectoryPage, Drive, DriveError, DriveResult, FileId, PageRequest, Problem,
-    ReadOptions, VersionInfo,
+    ReadOptions, VersionInfo, VolumeStatus, find_volume,
 };
 use meshdrive_core::path::DrivePath;
 use parking_lot::Mutex;
@@ -21,15 +22,35 @@ use crate::base_store::BaseStore;
 const STATUS_POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// A peer that has just started needs a moment to reach its servers.
 const MIN_OFFLINE_DURATION: Duration = Duration::from_secs(1);
-/// The codes of the problems that a peer reports while it reaches too few servers to save.
-const OFFLINE_PROBLEM_CODES: [&str; 3] = ["too_few_servers", "removed", "enrolment_undone"];
+/// The codes of the problems that keep a peer from saving anywhere.
+const EXCLUSION_PROBLEM_CODES: [&str; 2] = ["removed", "enrolment_undone"];
 /// An entry takes about 250 bytes.
 const MAX_MIN_VERSION_COUNT: usize = 262_144;
 
 /// The part of a peer's status that says whether it can save.
+#[derive(Default)]
 pub struct Health {
     pub is_ready: bool,
     pub problems: Vec<Problem>,
+    pub volumes: Vec<VolumeStatus>,
+}
+
+impl Health {
+    /// A volume with a home is available or not by itself. `is_ready` and `too_few_servers` describe all other paths.
+    fn find_home(&self, path: &DrivePath) -> Option<&VolumeStatus> {
+        find_volume(&self.volumes, path).filter(|volume| volume.site.is_some())
+    }
+
+    pub fn is_ready_at(&self, path: &DrivePath) -> bool {
+        self.find_home(path).map_or(self.is_ready, |home| home.available)
+    }
+
+    /// Returns whether the peer reaches too few servers to save at `path`.
+    fn is_offline_at(&self, path: &DrivePath) -> bool {
+        let has_problem = |code| self.problems.iter().any(|problem| problem.code == code);
+        EXCLUSION_PROBLEM_CODES.into_iter().any(has_problem)
+            || self.find_home(path).map_or_else(|| has_problem("too_few_servers"), |home| !home.available)
+    }
 }
 
 /// What the mount needs of its peer besides the files.
@@ -44,7 +65,11 @@ pub trait PeerControl: Send + Sync {
 #[async_trait]
 impl PeerControl for HttpDrive {
     async fn get_health(&self) -> DriveResult<Health> {
-        self.get_status().await.map(|status| Health { is_ready: status.ready, problems: status.problems })
+        self.get_status().await.map(|status| Health {
+            is_ready: status.ready,
+            problems: status.problems,
+            volumes: status.volumes,
+        })
     }
 
     async fn find_possession(&self, query: &PossessionQuery) -> DriveResult<Option<String>> {
@@ -58,8 +83,10 @@ pub struct PeerView {
     /// Has the versions that the user read or saved in earlier mounts, and through other peers.
     bases: Arc<BaseStore>,
     timeout: Duration,
-    /// When the first of the latest consecutive status replies that say "offline" arrived.
-    offline_start_time: Mutex<Option<Instant>>,
+    last_health: Mutex<Health>,
+    /// When the first of the latest consecutive status replies that say "offline" arrived, by the path of the home. The
+    /// root stands for all paths outside the homes.
+    offline_start_times: Mutex<HashMap<DrivePath, Instant>>,
     /// When the first status request was sent that neither a reply nor the end of another call has followed.
     silence_start_time: Mutex<Option<Instant>>,
     /// The file ID and the newest version that this mount has shown or saved, by folded path.
@@ -74,28 +101,28 @@ impl PeerView {
             control,
             bases,
             timeout,
-            offline_start_time: Mutex::default(),
+            last_health: Mutex::default(),
+            offline_start_times: Mutex::default(),
             silence_start_time: Mutex::default(),
             min_versions,
         }
     }
 
-    /// Returns the result of `call`, or `None` as soon as the peer is known to be offline or unresponsive.
-    pub async fn run_unless_offline<T>(&self, call: impl Future<Output = T>) -> Option<T> {
+    /// Returns the result of `call`, or `None` as soon as the peer is known to be unresponsive, or offline at `path`.
+    pub async fn run_unless_offline<T>(&self, path: &DrivePath, call: impl Future<Output = T>) -> Option<T> {
         tokio::select! {
             result = call => {
                 *self.silence_start_time.lock() = None;
                 Some(result)
             }
-            () = self.wait_until_offline() => None,
+            () = self.wait_until_offline(path) => None,
         }
     }
 
     /// As [`Self::run_unless_offline`], with an error in place of `None`.
-    pub async fn run_online<T>(&self, call: impl Future<Output = DriveResult<T>>) -> DriveResult<T> {
-        self.run_unless_offline(call)
-            .await
-            .unwrap_or_else(|| Err(DriveError::Unavailable("the peer is offline".to_owned())))
+    pub async fn run_online<T>(&self, path: &DrivePath, call: impl Future<Output = DriveResult<T>>) -> DriveResult<T> {
+        let describe_outage = || format!("the peer is offline for {:?}", path.as_str());
+        self.run_unless_offline(path, call).await.unwrap_or_else(|| Err(DriveError::Unavailable(describe_outage())))
     }
 
     /// One system call makes a request for each name of its path, and they share the timeout.
@@ -103,8 +130,8 @@ impl PeerView {
         self.silence_start_time.lock().is_some_and(|time| time.elapsed() >= self.timeout)
     }
 
-    /// Returns the problems that the peer reports, or `None` once it is unresponsive.
-    async fn fetch_problems(&self) -> Option<Vec<Problem>> {
+    /// Returns `None` once the peer is unresponsive.
+    async fn fetch_health(&self) -> Option<Health> {
         self.silence_start_time.lock().get_or_insert_with(Instant::now);
         let mut request = pin!(self.control.get_health());
         // After a pause of the mount, the peer gets one more interval.
@@ -113,7 +140,7 @@ impl PeerView {
             match tokio::time::timeout(STATUS_POLL_INTERVAL, &mut request).await {
                 Ok(result) => {
                     *self.silence_start_time.lock() = None;
-                    return Some(result.map(|health| health.problems).unwrap_or_default());
+                    return Some(result.unwrap_or_default());
                 }
                 Err(_) if is_overdue && self.is_unresponsive() => return None,
                 Err(_) => is_overdue = self.is_unresponsive(),
@@ -121,15 +148,22 @@ impl PeerView {
         }
     }
 
-    async fn wait_until_offline(&self) {
-        if self.offline_start_time.lock().is_none() {
+    /// Records `health`, and returns for how long the peer has been offline at `path`.
+    fn measure_outage(&self, health: Health, path: &DrivePath) -> Option<Duration> {
+        let mut start_times = self.offline_start_times.lock();
+        start_times.retain(|scope, _| health.is_offline_at(scope));
+        let scope = health.find_home(path).map_or(DrivePath::ROOT, |home| home.path.clone());
+        let is_offline = health.is_offline_at(path);
+        *self.last_health.lock() = health;
+        is_offline.then(|| start_times.entry(scope).or_insert_with(Instant::now).elapsed())
+    }
+
+    async fn wait_until_offline(&self, path: &DrivePath) {
+        if !self.last_health.lock().is_offline_at(path) {
             tokio::time::sleep(STATUS_POLL_INTERVAL).await;
         }
-        while let Some(problems) = self.fetch_problems().await {
-            if !problems.iter().any(|problem| OFFLINE_PROBLEM_CODES.contains(&problem.code.as_str())) {
-                *self.offline_start_time.lock() = None;
-            } else if self.offline_start_time.lock().get_or_insert_with(Instant::now).elapsed() >= MIN_OFFLINE_DURATION
-            {
+        while let Some(health) = self.fetch_health().await {
+            if self.measure_outage(health, path).is_some_and(|duration| duration >= MIN_OFFLINE_DURATION) {
                 return;
             }
             tokio::time::sleep(STATUS_POLL_INTERVAL).await;
@@ -137,12 +171,22 @@ impl PeerView {
     }
 
     /// Calls `read` with local consistency, and with offline consistency if the peer cannot catch up.
-    async fn run_read<T, F>(&self, options: ReadOptions, read: impl Fn(ReadOptions) -> F) -> DriveResult<T>
+    async fn run_read<T, F>(
+        &self,
+        path: &DrivePath,
+        options: ReadOptions,
+        read: impl Fn(ReadOptions) -> F,
+    ) -> DriveResult<T>
     where
         F: Future<Output = DriveResult<T>>,
     {
         let options = ReadOptions { timeout: self.timeout, ..options };
-        match self.run_unless_offline(read(options)).await {
+        let is_offline = async || self.fetch_health().await.is_some_and(|health| health.is_offline_at(path));
+        let result = match self.run_unless_offline(path, read(options)).await {
+            Some(Err(DriveError::Unavailable(_))) if is_offline().await => None,
+            result => result,
+        };
+        match result {
             None if self.is_unresponsive() => {
                 Err(DriveError::Unavailable(format!("the peer has not answered for {:?}", self.timeout)))
             }
@@ -187,7 +231,7 @@ impl PeerView {
                 self.drive.get_info(path, ReadOptions { min_version, ..options }).await
             }
         };
-        let result = self.run_read(ReadOptions { prefer_pinned, ..ReadOptions::default() }, read).await;
+        let result = self.run_read(path, ReadOptions { prefer_pinned, ..ReadOptions::default() }, read).await;
         match &result {
             Ok(info) => self.raise_min_version(path, info.file_id, info.version),
             Err(DriveError::NotFound { version: Some(version), .. }) if *version >= min_version && min_version > 0 => {
@@ -214,7 +258,8 @@ impl PeerView {
     pub async fn is_undone(&self, saved: &VersionInfo, answer: &VersionInfo) -> bool {
         let is_behind = answer.file_id == saved.file_id && answer.version <= saved.version && answer.etag != saved.etag;
         let order = compare_versions(&*self.drive, saved.into(), Some(answer.into()), self.timeout);
-        is_behind && matches!(self.run_online(order).await, Ok(VersionOrder::Undone | VersionOrder::SavedAgain))
+        is_behind
+            && matches!(self.run_online(&saved.path, order).await, Ok(VersionOrder::Undone | VersionOrder::SavedAgain))
     }
 
     /// As [`Self::get_info`], with `None` for a path that does not exist.
@@ -227,7 +272,7 @@ impl PeerView {
 
     pub async fn list_directory(&self, path: &DrivePath, page: PageRequest) -> DriveResult<DirectoryPage> {
         let options = ReadOptions { prefer_pinned: true, ..ReadOptions::default() };
-        self.run_read(options, |options| self.drive.list_directory(path, page.clone(), options)).await
+        self.run_read(path, options, |options| self.drive.list_directory(path, page.clone(), options)).await
     }
 
     /// Records a version from a listing or a save. Returns false if the mount has shown a newer one.

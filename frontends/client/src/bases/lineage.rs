@@ -104,6 +104,10 @@ impl Lineage<'_> {
 
     /// Returns every version at the path of `entry`, and at each path from which one of them was renamed.
     pub async fn trace_entry(self, entry: &VersionInfo) -> DriveResult<Trace> {
+        // The entry of a volume is the only one that its name has ever had, and its log is outside the volume's home.
+        if entry.directory_id.as_ref().and_then(|id| id.parse().ok()).is_some_and(DirectoryId::is_volume_root) {
+            return Ok(Trace { versions: vec![entry.clone()], is_complete: true });
+        }
         let (mut requests, mut file_ids) = (VecDeque::from([(entry.clone(), None)]), HashSet::from([entry.file_id]));
         let mut versions = Vec::new();
         for _ in 0..MAX_PAGE_COUNT {

@@ -68,7 +68,7 @@ impl Lineage {
         moves: MoveTracing,
         cursor: Option<String>,
     ) -> DriveResult<HistoryPage> {
-        self.peer_view.run_online(self.get_histories().read_page(entry, moves, cursor)).await
+        self.peer_view.run_online(&entry.path, self.get_histories().read_page(entry, moves, cursor)).await
     }
 
     /// Returns the last versions up to `entry`, through its renames.
@@ -115,13 +115,13 @@ impl Lineage {
 
     /// Returns every version at the path of `entry`, and at each path from which one of them was renamed.
     pub async fn trace_entry(&self, entry: &VersionInfo) -> DriveResult<Trace> {
-        self.peer_view.run_online(self.get_histories().trace_entry(entry)).await
+        self.peer_view.run_online(&entry.path, self.get_histories().trace_entry(entry)).await
     }
 
     /// Returns an older version of `replaced` that the user has had through another interface.
     pub async fn find_possession(&self, replaced: &VersionInfo, traces_names: bool) -> DriveResult<Option<String>> {
         let query = PossessionQuery { replaced: replaced.clone(), traces_names };
-        self.peer_view.run_online(self.peer_view.control.find_possession(&query)).await
+        self.peer_view.run_online(&replaced.path, self.peer_view.control.find_possession(&query)).await
     }
 
     /// Returns the IDs of the directories whose place the one at `path` has taken, or `None` if they are too many.
@@ -162,15 +162,16 @@ impl Lineage {
         )
     }
 
-    /// Returns the path that the directory with `directory_id` has, or had when it was removed.
-    pub async fn locate_directory(&self, directory_id: &str) -> DriveResult<Option<DrivePath>> {
+    /// Returns the path that the directory with `directory_id` has, or had when it was removed. `old_path` is in its volume.
+    pub async fn locate_directory(&self, directory_id: &str, old_path: &DrivePath) -> DriveResult<Option<DrivePath>> {
         let cached = self.directory_paths.lock().get(directory_id).cloned();
         if let Some((path, _)) = cached.filter(|(_, time)| time.elapsed() < self.timeout) {
             return Ok(Some(path));
         }
         // A file ID is a directory ID and a name hash of the same length. Earlier releases stored other text.
         let Ok(file_id) = directory_id.repeat(2).parse() else { return Ok(None) };
-        let path = ignore_absence(self.peer_view.run_online(self.drive.locate_file(file_id, self.timeout)).await)?;
+        let path =
+            ignore_absence(self.peer_view.run_online(old_path, self.drive.locate_file(file_id, self.timeout)).await)?;
         self.directory_paths.lock().extend(path.clone().map(|path| (directory_id.to_owned(), (path, Instant::now()))));
         Ok(path)
     }

@@ -90,7 +90,7 @@ impl CallerHistory {
         let keys = self.derive_path_keys(path);
         let last_move = self.find_last_move(&keys[..keys.len() - usize::from(!is_directory)]);
         let Some(DirectoryMove { key_index: index, directory_id: Some(id), .. }) = last_move else { return Ok(None) };
-        let Some(directory) = self.lineage.locate_directory(&id).await? else { return Ok(None) };
+        let Some(directory) = self.lineage.locate_directory(&id, path).await? else { return Ok(None) };
         let moved_path = path.iterate_names().skip(index + 1).try_fold(directory, |parent, name| parent.join(name));
         Ok(moved_path.ok().filter(|moved_path| moved_path.fold() != path.fold()))
     }

@@ -25,7 +25,8 @@ use crate::volume::Volume;
 impl PeerControl for UserPeer {
     async fn get_health(&self) -> DriveResult<Health> {
         let problem = Problem { code: "too_few_servers".to_owned(), detail: String::new(), remedy: String::new() };
-        Ok(Health { is_ready: !self.is_offline(), problems: Vec::from_iter(self.is_offline().then_some(problem)) })
+        let problems = Vec::from_iter(self.is_offline().then_some(problem));
+        Ok(Health { is_ready: !self.is_offline(), problems, volumes: Vec::new() })
     }
 
     async fn find_possession(&self, query: &PossessionQuery) -> DriveResult<Option<String>> {

@@ -83,11 +83,12 @@ impl Volume {
         // The release of a handle can arrive after the next call of its process.
         let is_closed =
             !is_detached && !inode.is_database_file() && writer_slot.as_ref().is_none_or(|writer| writer.is_idle());
-        let is_local = writer_slot.is_some() || is_detached || has_deferred_attributes || path.is_root();
+        let is_root = path.is_root() || inode.get_id_for_entries().is_volume_root();
+        let is_local = writer_slot.is_some() || is_detached || has_deferred_attributes || is_root;
         if changes.is_redundant(metadata) && (is_local || self.is_redundant_on_peer(&path, changes).await?) {
             Ok(())
-        } else if inode.is_sidecar() || path.is_root() || is_detached && inode.is_directory() {
-            // The drive has no record for its root, but `tar` and `rsync` set the attributes of their destination.
+        } else if inode.is_sidecar() || is_root || is_detached && inode.is_directory() {
+            // The root of the drive or of a volume cannot change, but `tar` and `rsync` set the attributes of their destination.
             changes.apply_mode_and_time(inode);
             Ok(())
         } else if changes.size.is_none() && is_closed && self.defer_attributes(thread_id, inode).await {

@@ -119,7 +119,18 @@ impl Volume {
         self.change_entry(entry, |_, path, _| self.remove_file(thread_id, path)).await
     }
 
+    /// A volume's directory is like a mount point: it cannot be renamed, replaced or removed.
+    fn check_not_volume_root(&self, (parent, name): Entry<'_>) -> Result<()> {
+        let path = self.get_child_path(parent, name)?;
+        let directory = self.inodes.lock().find_directory(&path);
+        match directory.is_some_and(|directory| directory.get_id_for_entries().is_volume_root()) {
+            true => Err(Errno::EBUSY),
+            false => Ok(()),
+        }
+    }
+
     pub async fn handle_rmdir(&self, entry: Entry<'_>) -> Result<()> {
+        self.check_not_volume_root(entry)?;
         let remove = |directory: Arc<Inode>, path, _| async move { self.remove_directory(&directory, &path).await };
         self.change_entry(entry, remove).await
     }
@@ -132,6 +143,14 @@ impl Volume {
         may_replace: bool,
     ) -> Result<()> {
         let _call = self.kernel_entries.begin_directory_call();
+        self.check_not_volume_root((parent, name))?;
+        self.check_not_volume_root((new_parent, new_name))?;
+        // The steps before the move can save conflict copies, and remove an empty target.
+        let get_volume_id =
+            |directory| self.get_inode(directory).map(|inode| inode.get_id_for_entries().get_volume_id());
+        if get_volume_id(parent)? != get_volume_id(new_parent)? {
+            return Err(Errno::EXDEV);
+        }
         let source_path = self.get_child_path(parent, name)?;
         let is_file = self.inodes.lock().find_entry(&source_path).is_some_and(|source| !source.is_directory());
         if !is_file {
@@ -179,7 +198,9 @@ impl Volume {
         drop(rename_guards);
         if let Some(directory_id) = moved_directory_id {
             let [from, to] = get_paths()?;
-            self.peer_view.run_unless_offline(self.history.inspect_directory_move(&from, &to, &directory_id)).await;
+            self.peer_view
+                .run_unless_offline(&to, self.history.inspect_directory_move(&from, &to, &directory_id))
+                .await;
         }
         Ok(())
     }

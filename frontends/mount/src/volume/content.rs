@@ -64,7 +64,7 @@ impl Volume {
         };
         let (draft, base) = match &writer.checkpointed_file {
             Some(file) => (&file.draft, Some(Arc::clone(&file.base))),
-            None => (&writer.draft, inode.get_saved_version()),
+            None => (&writer.draft, writer.draft.get_origin().cloned().or_else(|| inode.get_saved_version())),
         };
         let (mut buffer, missing_ranges) = draft.read_range(range.clone())?;
         for missing_range in missing_ranges {
@@ -76,7 +76,12 @@ impl Volume {
     }
 
     /// Reads `version` of the file of `inode`, also after a directory above it was moved.
-    async fn read_version(&self, inode: &Inode, version: &VersionInfo, range: Range<u64>) -> MountResult<Bytes> {
+    pub(super) async fn read_version(
+        &self,
+        inode: &Inode,
+        version: &VersionInfo,
+        range: Range<u64>,
+    ) -> MountResult<Bytes> {
         let saved = inode.get_saved_version().filter(|saved| saved.file_id == version.file_id);
         let mut version = VersionInfo { path: saved.as_deref().unwrap_or(version).path.clone(), ..version.clone() };
         loop {
@@ -116,15 +121,16 @@ impl Volume {
 
     /// Returns the write that turns `saved` into `draft`.
     pub(super) fn create_write(&self, draft: &Draft, saved: Option<Arc<VersionInfo>>) -> (WriteMode, Body) {
-        if draft.has_too_many_ranges() {
-            (WriteMode::Replace, self.create_whole_body(NewContent { draft: Some(draft.clone()), saved }))
-        } else {
+        if draft.can_create_write() {
             draft.create_write()
+        } else {
+            (WriteMode::Replace, self.create_whole_body(NewContent { draft: Some(draft.clone()), saved }))
         }
     }
 
-    /// Streams all of `content`. The parts that only the saved version has are fetched from the peer.
+    /// Streams all of `content`. The parts that only a saved version has are fetched from the peer.
     pub(super) fn create_whole_body(&self, NewContent { draft, saved }: NewContent) -> Body {
+        let saved = draft.as_ref().and_then(Draft::get_origin).cloned().or(saved);
         let size = draft.as_ref().map(Draft::get_size).or(saved.as_ref().map(|saved| saved.size)).unwrap_or(0);
         let (drive, timeout) = (self.drive.clone(), self.timeout);
         let blocks = stream::iter(split_into_blocks(std::iter::once(0..size))).then(move |block| {

@@ -50,7 +50,7 @@ impl Volume {
         base: Option<&VersionInfo>,
     ) -> DriveResult<RecordedLease> {
         let acquisition = self.lease_records.acquire_lease(path, self.create_write_options(base));
-        self.peer_view.run_online(acquisition).await
+        self.peer_view.run_online(path, acquisition).await
     }
 
     pub(super) fn hold_lease(&self, writer: &mut Writer, lease: RecordedLease) {
@@ -79,7 +79,7 @@ impl Volume {
         }
         // The acceptors' timers end a little after this machine's.
         if let Some((lease, _)) = &writer.lease {
-            self.peer_view.run_unless_offline(lease.release_lease()).await;
+            self.peer_view.run_unless_offline(path, lease.release_lease()).await;
         }
         self.replace_lease(path, base, writer).await
     }
@@ -137,7 +137,7 @@ impl Volume {
     pub(super) async fn follow_move(&self, path: &mut DrivePath, file_id: Option<FileId>) -> bool {
         let Some(file_id) = file_id else { return false };
         let lookup = find_moved_path(&*self.drive, file_id, path, self.timeout);
-        let new_path = self.peer_view.run_unless_offline(lookup).await.flatten();
+        let new_path = self.peer_view.run_unless_offline(path, lookup).await.flatten();
         new_path.map(|new_path| *path = new_path).is_some()
     }
 

@@ -10,12 +10,13 @@ use meshdrive_core::path::DrivePath;
 use tokio::time::Instant;
 
 use super::Volume;
+use super::tree_copies::may_be_unit_file;
 use super::watching::MIN_CACHED_NAME_COUNT;
 use crate::error::{MountError, MountResult};
 use crate::inodes::database::DatabaseRole;
 use crate::inodes::{Inode, InodeState};
 use crate::listed_versions::convert_entry;
-use crate::metadata_cache::MAX_LISTED_ENTRIES;
+use crate::metadata_cache::{Epoch, ListingId, MAX_LISTED_ENTRIES};
 
 /// The conventional number of an entry that has not been looked up. Some programs skip entries with the number 0.
 const UNKNOWN_INODE: INodeNo = INodeNo(0xffff_ffff);
@@ -26,25 +27,32 @@ pub struct ListedEntry<'a> {
     pub file_type: FileType,
     pub number: INodeNo,
     pub next_offset: u64,
+    /// For an entry that may stand for a lookup: what the peer has listed, and the epoch in which that is current.
+    details: Option<(&'a DirectoryEntry, Epoch)>,
 }
 
 #[derive(Default)]
 pub struct DirectoryListing {
-    page: Vec<(String, FileType)>,
+    id: ListingId,
+    /// `.`, `..` and the files that are not saved yet. They precede the first page, and a page may name them again.
+    local_entries: Vec<(String, FileType)>,
+    page: Arc<[DirectoryEntry]>,
     /// The offset of the first entry of `page`.
     page_offset: u64,
     /// Present unless the listing is from the cache, with the time of its first request. No page is older than that.
     pager: Option<(DirectoryPager, Instant)>,
-    /// The files that were listed first because they were not saved yet. A later page may name them again.
-    new_files: Vec<String>,
     /// The entries of all pages so far, unless they are too many for the cache.
     entries: Option<Vec<DirectoryEntry>>,
 }
 
 impl DirectoryListing {
-    fn extend_page(&mut self, entries: &[DirectoryEntry]) {
-        let entries = entries.iter().filter(|entry| !self.new_files.contains(&entry.name));
-        self.page.extend(entries.map(|entry| (entry.name.clone(), select_file_type(entry.kind, entry.symlink))));
+    fn set_page(&mut self, page: Arc<[DirectoryEntry]>) {
+        let is_repeated = |entry: &DirectoryEntry| self.local_entries.iter().any(|(name, _)| *name == entry.name);
+        self.page_offset += self.page.len() as u64;
+        self.page = match page.iter().any(is_repeated) {
+            true => page.iter().filter(|entry| !is_repeated(entry)).cloned().collect(),
+            false => page,
+        };
     }
 }
 
@@ -67,16 +75,18 @@ impl Volume {
     ) -> MountResult<()> {
         let listing = self.open_directories.lock().get_listing(handle).ok_or(Errno::EBADF)?;
         let mut listing = listing.lock().await;
-        if offset == 0 || offset < listing.page_offset || listing.page.is_empty() && listing.page_offset == 0 {
-            let new_files = self.list_new_files(directory);
-            let mut page = vec![(".".to_owned(), FileType::Directory), ("..".to_owned(), FileType::Directory)];
-            page.extend(new_files.iter().map(|name| (name.clone(), FileType::RegularFile)));
-            *listing = DirectoryListing { page, new_files, ..DirectoryListing::default() };
-            let cached_entries = self.get_cached_listing(directory);
-            if let Some(entries) = cached_entries {
-                listing.extend_page(&entries);
+        let has_later_page = listing.page_offset > listing.local_entries.len() as u64;
+        if offset == 0 || listing.local_entries.is_empty() || has_later_page && offset < listing.page_offset {
+            let mut local_entries = Vec::from([".", ".."].map(|name| (name.to_owned(), FileType::Directory)));
+            local_entries.extend(self.list_new_files(directory).into_iter().map(|name| (name, FileType::RegularFile)));
+            let page_offset = local_entries.len() as u64;
+            *listing = DirectoryListing { local_entries, page_offset, ..DirectoryListing::default() };
+            let cached_listing = self.get_cached_listing(directory);
+            if let Some((id, entries)) = cached_listing {
+                listing.id = id;
+                listing.set_page(entries);
             } else {
-                self.metadata_cache.lock().begin_listing(directory.number, handle);
+                listing.id = self.metadata_cache.lock().begin_listing(directory.number);
                 listing.pager = Some((DirectoryPager::default(), Instant::now()));
                 listing.entries = Some(Vec::new());
             }
@@ -95,31 +105,58 @@ impl Volume {
             };
             let (page, has_next) = (pager.take_entries(page)?, pager.get_request().is_some());
             self.listed_versions.lock().insert_page(&path, &page, *request_time);
-            listing.page_offset += listing.page.len() as u64;
-            listing.page.clear();
-            listing.extend_page(&page);
+            listing.set_page(page.as_slice().into());
             let Some(mut entries) = listing.entries.take() else { continue };
             entries.extend(page);
             if has_next {
                 listing.entries = (entries.len() < MAX_LISTED_ENTRIES).then_some(entries);
             } else if entries.len() + self.inodes.lock().get_inode_count() >= MIN_CACHED_NAME_COUNT {
-                self.metadata_cache.lock().complete_listing((directory.number, &path), handle, entries);
+                self.metadata_cache.lock().complete_listing((directory.number, &path), listing.id, entries);
             }
         }
         let path = directory.get_path();
-        let entries = listing.page.iter().skip((offset - listing.page_offset) as usize);
-        for ((name, file_type), next_offset) in entries.zip(offset + 1..) {
+        let is_large = listing.page.len() + self.inodes.lock().get_inode_count() >= MIN_CACHED_NAME_COUNT;
+        let epoch = {
+            let cache = self.metadata_cache.lock();
+            cache.get_epoch().filter(|_| is_large && cache.is_unchanged(directory.number, listing.id))
+        };
+        let local_entries = listing.local_entries.iter().map(|(name, file_type)| (name, *file_type, None));
+        let saved_entries = (listing.page.iter().skip(offset.saturating_sub(listing.page_offset) as usize))
+            .map(|entry| (&entry.name, select_file_type(entry.kind, entry.symlink), Some(entry).zip(epoch)));
+        let entries = local_entries.skip(offset as usize).chain(saved_entries);
+        for ((name, file_type, details), next_offset) in entries.zip(offset + 1..) {
             let inode = path.join(name).ok().and_then(|path| self.inodes.lock().find_inode(&path));
             let number = inode.map_or(UNKNOWN_INODE, |inode| inode.serial_number);
-            if !add_entry(ListedEntry { name, file_type: *file_type, number, next_offset }) {
+            if !add_entry(ListedEntry {
+                name,
+                file_type,
+                number,
+                next_offset,
+                details: details.filter(|_| number == UNKNOWN_INODE),
+            }) {
                 break;
             }
         }
         Ok(())
     }
 
+    /// Returns a new inode with one reference for the file `entry` of `directory`, and the epoch in which it is current.
+    /// Returns `None` if only a lookup can decide: for a directory, a unit's file, and a path that has an inode.
+    pub fn resolve_entry(&self, directory: &Inode, entry: &ListedEntry) -> Option<(Arc<Inode>, Epoch)> {
+        let (details, epoch) = entry.details.filter(|(details, _)| details.kind == FileKind::File)?;
+        let version = convert_entry(&directory.get_path(), details.clone())?;
+        let is_ordinary =
+            version.file_id.get_directory() == directory.get_id_for_entries() && !may_be_unit_file(&version.path);
+        if !is_ordinary || !self.peer_view.record_version(&version) {
+            return None;
+        }
+        let mut inodes = self.inodes.lock();
+        let is_new = inodes.is_linked(directory) && inodes.list_spellings(&version.path).is_empty();
+        is_new.then(|| (inodes.resolve_version(version.path.clone(), version), epoch))
+    }
+
     /// Changes invalidate only the listing of an inode that a path leads to.
-    fn get_cached_listing(&self, directory: &Inode) -> Option<Arc<[DirectoryEntry]>> {
+    fn get_cached_listing(&self, directory: &Inode) -> Option<(ListingId, Arc<[DirectoryEntry]>)> {
         let is_linked = self.inodes.lock().is_linked(directory);
         self.metadata_cache.lock().get_listing(directory.number).filter(|_| is_linked)
     }
@@ -128,7 +165,7 @@ impl Volume {
     pub(super) fn find_cached_version(&self, path: &DrivePath) -> Option<VersionInfo> {
         let (directory_path, name) = path.split_last()?;
         let directory = self.inodes.lock().find_inode(&directory_path)?;
-        let entries = self.metadata_cache.lock().get_listing(directory.number)?;
+        let (_, entries) = self.metadata_cache.lock().get_listing(directory.number)?;
         let index = entries.binary_search_by(|entry| entry.name.as_str().cmp(name)).ok()?;
         convert_entry(&directory_path, entries[index].clone())
     }

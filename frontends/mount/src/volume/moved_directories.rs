@@ -135,7 +135,7 @@ impl Volume {
 
     pub(super) async fn read_latest_info(&self, path: &DrivePath) -> DriveResult<VersionInfo> {
         let options = ReadOptions { consistency: Consistency::Latest, timeout: self.timeout, ..ReadOptions::default() };
-        self.peer_view.run_online(self.drive.get_info(path, options)).await
+        self.peer_view.run_online(path, self.drive.get_info(path, options)).await
     }
 
     /// Asks a quorum for the path of `directory`, which is not at `old_path`. A removed directory keeps its last path
@@ -143,7 +143,7 @@ impl Volume {
     pub(super) async fn locate_directory(&self, directory: &Arc<Inode>, old_path: &DrivePath) -> MountResult<()> {
         // A file ID is a directory ID and a name hash of the same length. The file need not exist.
         let file_id = directory.get_directory_id().unwrap_or_default().repeat(2).parse()?;
-        let path = match self.peer_view.run_online(self.drive.locate_file(file_id, self.timeout)).await {
+        let path = match self.peer_view.run_online(old_path, self.drive.locate_file(file_id, self.timeout)).await {
             Err(DriveError::NotFound { .. }) => return Err(Errno::ESTALE.into()),
             result => result?,
         };

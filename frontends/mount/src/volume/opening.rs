@@ -281,7 +281,7 @@ impl Volume {
                 None => path.clone(),
             };
             let acquisition = self.lease_records.acquire_lease(&path, self.create_entry_options(directory.as_deref()));
-            Ok(self.peer_view.run_online(acquisition).await?)
+            Ok(self.peer_view.run_online(&path, acquisition).await?)
         };
         self.run_in_directories(directory.as_slice(), acquire_lease).await.map_err(|error| {
             let errno = match &error {

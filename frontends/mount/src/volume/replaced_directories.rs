@@ -29,7 +29,7 @@ impl Volume {
         from: &DrivePath,
         to: &DrivePath,
     ) -> DriveResult<()> {
-        let displaced = self.peer_view.run_online(self.history.find_displaced_directory(to)).await?;
+        let displaced = self.peer_view.run_online(to, self.history.find_displaced_directory(to)).await?;
         let is_other = |path: &DrivePath| path.fold() != from.fold();
         let Some(displaced) = displaced.filter(|displaced| is_other(to) && is_other(displaced)) else { return Ok(()) };
         let pairs =

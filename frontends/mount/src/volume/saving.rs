@@ -96,6 +96,10 @@ impl Volume {
         if let (Some(caller), Some(current)) = (writer.replacing_caller, &edit.source) {
             edit.base_etag = Some(self.history.select_kept_base(caller, current));
         }
+        if let Some(origin) = writer.draft.get_origin() {
+            edit.file_id = edit.file_id.or(inode.state.lock().reserved_file_id);
+            edit.source = Some(VersionInfo::clone(origin));
+        }
         edit
     }
 
@@ -114,7 +118,7 @@ impl Volume {
         let check_result = self.check_deferred_save(inode, writer).await;
         let reason = "the mount stopped before the last process had closed the file".to_owned();
         let mut edit = self.describe_changes(inode, writer, generate_idempotency_key(), reason);
-        edit.is_interrupted = edit.source.as_ref().is_some_and(|saved| writer.draft.is_overwriting(saved.size));
+        edit.is_interrupted = inode.get_saved_version().is_some_and(|saved| writer.draft.is_overwriting(saved.size));
         if self.unsaved.update_provisional_edit(&mut writer.provisional_edit, edit, &mut writer.draft).is_err() {
             return self.save_or_keep(caller, inode, writer).await;
         }
@@ -126,9 +130,10 @@ impl Volume {
 
     /// Fails if the lease is lost, the drive is unreachable or full, or the peer does not become ready within the timeout.
     async fn check_deferred_save(&self, inode: &Inode, writer: &mut Writer) -> DriveResult<()> {
+        let path = inode.get_path();
         let check_lease = async {
             self.require_lease(inode, writer).await?;
-            self.peer_view.run_online(self.drive.get_lease_holder(&inode.get_path(), self.timeout)).await
+            self.peer_view.run_online(&path, self.drive.get_lease_holder(&inode.get_path(), self.timeout)).await
         };
         match check_lease.await {
             // A directory above the file was moved.
@@ -138,9 +143,9 @@ impl Volume {
         let wait_until_ready = async {
             loop {
                 if let Ok(health) = self.peer_view.control.get_health().await {
-                    match health.problems.into_iter().find(|problem| problem.code == "no_space") {
-                        Some(problem) => return Err(DriveError::NoSpace(problem.detail)),
-                        None if health.is_ready => return Ok(()),
+                    match health.problems.iter().find(|problem| problem.code == "no_space") {
+                        Some(problem) => return Err(DriveError::NoSpace(problem.detail.clone())),
+                        None if health.is_ready_at(&path) => return Ok(()),
                         None => {}
                     }
                 }
@@ -316,11 +321,19 @@ impl Volume {
             attributes: convert_metadata(state.metadata),
             ..self.create_write_options(state.saved.as_deref())
         };
-        let save = retry_write(options, |options| match plan.copies.is_empty() {
-            false => {
+        let origin = writer.draft.get_unchanged_origin().filter(|origin| origin.size == writer.draft.get_size());
+        let save = retry_write(options, |options| match (plan.copies.is_empty(), origin) {
+            (false, _) => {
                 plan.write_file(&*self.drive, &state.path, self.create_whole_body(content.clone()), options).boxed()
             }
-            true => {
+            (true, Some(origin)) => {
+                // Without the directory's ID, a copy restores the deleted directories of its path.
+                let parent_id =
+                    state.reserved_file_id.map(|file_id| file_id.get_directory()).filter(|_| state.saved.is_none());
+                let options = WriteOptions { parent_id, ..plan.add_base(options) };
+                self.drive.copy_version(&state.path, origin.file_id.0, origin.version, options)
+            }
+            (true, None) => {
                 let (mode, body) = self.create_write(&writer.draft, state.saved.clone());
                 self.drive.write_file(&state.path, mode, body, plan.add_base(options))
             }

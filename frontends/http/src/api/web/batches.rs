@@ -86,8 +86,10 @@ async fn decode_requests(mut reader: FrameReader) -> DriveResult<Vec<Request>> {
             content.extend_from_slice(&reader.read_content(size - content.len() as u64).await?);
         }
         let builder = Request::builder().method(&*method).uri(&url).header(header::CONTENT_LENGTH, size);
-        let request = headers.iter().fold(builder, |builder, (name, value)| builder.header(name, value)).body(content.into());
-        requests.push(request.map_err(|error| DriveError::InvalidRequest(format!("invalid request {url:?}: {error}")))?);
+        let request =
+            headers.iter().fold(builder, |builder, (name, value)| builder.header(name, value)).body(content.into());
+        requests
+            .push(request.map_err(|error| DriveError::InvalidRequest(format!("invalid request {url:?}: {error}")))?);
     }
     Ok(requests)
 }

@@ -99,7 +99,8 @@ impl Volume {
         let size = writer.draft.get_size();
         // Only the size of a file that is written from its start shows when it is complete.
         let is_in_place = copier_flags.iter().any(|flags| *flags & (OFlags::WRONLY | OFlags::TRUNC) == OFlags::WRONLY);
-        read_stated_size(&writer.draft).is_ok_and(|stated_size| size < stated_size)
+        writer.draft.get_unchanged_origin().is_some_and(|origin| size < origin.size)
+            || read_stated_size(&writer.draft).is_ok_and(|stated_size| size < stated_size)
             || (size < MIN_PAGE_BYTES || is_in_place)
                 && inode.get_saved_version().is_some_and(|saved| writer.draft.is_overwriting(saved.size))
     }
@@ -115,7 +116,9 @@ impl Volume {
             return Ok(database);
         }
         let draft = self.create_draft(inode.state.lock().metadata.size)?;
-        writer_slot.get_or_insert_with(|| Box::new(Writer::new(draft))).handle_count += 1;
+        let writer = writer_slot.get_or_insert_with(|| Box::new(Writer::new(draft)));
+        self.fetch_origin(inode, &mut writer.draft).await?;
+        writer.handle_count += 1;
         let state = Mutex::new(DatabaseState { caller, ..DatabaseState::default() });
         let database = Arc::new(Database { main: Arc::downgrade(inode), refresh_lock: Default::default(), state });
         inode.state.lock().database_role = Some(DatabaseRole::Main(Arc::clone(&database)));

@@ -58,8 +58,10 @@ impl Volume {
     /// Fails if `path` is a part of a shapefile whose lease another peer holds.
     pub(in crate::volume) async fn check_shapefile_lease(&self, path: &DrivePath) -> DriveResult<()> {
         let Some(name) = PartName::parse(path).filter(|name| name.index != MAIN_PART) else { return Ok(()) };
-        let holder =
-            self.peer_view.run_online(self.drive.get_lease_holder(&name.create_path(MAIN_PART), self.timeout)).await?;
+        let holder = self
+            .peer_view
+            .run_online(path, self.drive.get_lease_holder(&name.create_path(MAIN_PART), self.timeout))
+            .await?;
         holder
             .filter(|holder| holder.peer != self.lease_records.own_peer)
             .map_or(Ok(()), |holder| Err(DriveError::LeaseHeld(holder)))
