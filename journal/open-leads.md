@@ -103,3 +103,4 @@ Model-run independent testers noted these at the named builds. Later commits may
 | An uncontended directory move once got "concurrent writes aborted each attempt", at a load average of 230. | Not reproduced. |
 | **A panic.** The `field` run of `benchmarks/goals.sh` (seed 62, 88d4f1c) ended with Rust's note on backtraces. The script had deleted the log, so the process is unknown. Such a run also exceeds the script's 90 s, as fd01d72 does when two run at once. | Not reproduced. |
 | With placement merged, collecting one file took 58,508 reads at 47,000 chunks in one run. Four runs before that merge took about 600. | Not explained. A clean restart took 363 reads in that run. |
+| On the mount, `ogr2ogr` once could not open the `.shx` that it had just created, at a load average of 90. | Not reproduced in 1,400 such creations. By reading, the late release of the closed `.shx` made it count as an ordinary file, which fails the repeated `open`. That race is closed, but it is not shown to be the cause. |

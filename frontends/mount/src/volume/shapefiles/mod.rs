@@ -172,7 +172,10 @@ impl Volume {
     async fn join_edit(&self, thread_id: u32, caller: Caller, name: &PartName) -> MountResult<Option<EditGuard>> {
         // A part that was opened before its `.shp` existed stays an ordinary file until it is closed.
         let linked_inode = self.inodes.lock().find_inode(&name.create_path(name.index));
-        if linked_inode.is_some_and(|inode| inode.is_being_changed()) {
+        // The late release of a closed handle also holds the writer's lock.
+        if let Some(inode) = linked_inode.filter(|inode| inode.is_being_changed())
+            && inode.writer.read().await.as_ref().is_some_and(|writer| writer.is_active())
+        {
             return Ok(None);
         }
         let directory = self.find_part_directory(name).ok_or(DriveError::StaleVersion(None))?;
