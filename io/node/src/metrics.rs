@@ -4,8 +4,9 @@ use std::time::Instant;
 
 use meshdrive_core::interface::{DriveError, DriveResult};
 use meshdrive_core::liveness::Liveness;
+use meshdrive_core::signing::Signer;
 use prometheus_client::encoding::text;
-use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
@@ -79,6 +80,8 @@ impl Node {
         let help = "This server's part of a home's bytes that exist only at its site";
         gauges.register("single_site_bytes", help, single_site_bytes);
         gauges.register("oldest_single_site_seconds", "Age of the oldest save among those bytes", single_site_ages);
+        let verification_count = ConstCounter::new(self.directory.identity.get_verification_count());
+        gauges.register("signature_verifications", "Ed25519 signatures that this peer has verified", verification_count);
         let mut output = String::new();
         text::encode_registry(&mut output, &gauges)
             .and_then(|()| text::encode(&mut output, &self.metrics))

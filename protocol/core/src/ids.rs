@@ -4,6 +4,8 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+pub use crate::signing::Signature;
+
 use crate::codec::{hash_value, truncate_hash};
 
 /// Orders the proposals of one log.
@@ -128,8 +130,6 @@ define_byte_ids! {
     RecordHash(32);
     /// Ed25519 public key.
     PublicKey(32);
-    /// Ed25519 signature.
-    Signature(64);
 }
 
 impl DirectoryId {

@@ -7,6 +7,7 @@
 pub mod ancestry;
 pub mod attesters;
 pub mod backoff;
+pub mod batch_window;
 pub mod capacities;
 pub mod certificate;
 pub mod checkpoints;

@@ -1,14 +1,20 @@
 //! A peer's private identity, and signatures.
 
+mod batch_signer;
 mod key_agreement;
+mod signature;
+
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use aws_lc_rs::signature::{ED25519, Ed25519KeyPair, KeyPair, UnparsedPublicKey};
 use parking_lot::Mutex;
 
+pub use self::batch_signer::{BatchSigner, Readiness};
 pub use self::key_agreement::KeyAgreement;
+pub use self::signature::{MAX_BATCH_LENGTH, Signature};
 use crate::codec::truncate_hash;
 use crate::encryption::SecretKey;
-use crate::ids::{PublicKey, Signature};
+use crate::ids::PublicKey;
 
 /// A signature recurs within one commit, and a saturated server sees about a thousand others meanwhile.
 const SIGNATURE_CACHE_LENGTH: usize = 4096;
@@ -19,8 +25,19 @@ pub trait Signer: Send + Sync {
     fn get_public_key(&self) -> PublicKey;
     /// Signs `digest`, which comes from [`crate::codec::hash_value`].
     fn sign(&self, digest: &[u8; 32]) -> Signature;
+    /// Like [`Self::verify`], for a signature without a proof.
+    fn verify_ed25519(&self, public_key: &PublicKey, digest: &[u8; 32], signature: &[u8; 64]) -> bool;
+
     /// Returns whether the owner of `public_key` made `signature` for `digest`.
-    fn verify(&self, public_key: &PublicKey, digest: &[u8; 32], signature: &Signature) -> bool;
+    fn verify(&self, public_key: &PublicKey, digest: &[u8; 32], signature: &Signature) -> bool {
+        let (signature, signed_digest) = signature.resolve_proof(digest);
+        self.verify_ed25519(public_key, &signed_digest, signature)
+    }
+
+    /// Returns how many Ed25519 verifications this signer has computed.
+    fn get_verification_count(&self) -> u64 {
+        0
+    }
 }
 
 /// The private keys of one peer, all derived from one seed.
@@ -28,6 +45,7 @@ pub struct Identity {
     seed: SecretKey,
     key_pair: Ed25519KeyPair,
     valid_signatures: SignatureCache,
+    verification_count: AtomicU64,
 }
 
 impl Identity {
@@ -35,7 +53,7 @@ impl Identity {
     pub fn from_seed(seed: SecretKey) -> Self {
         let key_pair = Ed25519KeyPair::from_seed_unchecked(derive_signing_seed(&seed).as_bytes())
             .expect("any 32 bytes are an Ed25519 seed");
-        Self { seed, key_pair, valid_signatures: SignatureCache::default() }
+        Self { seed, key_pair, valid_signatures: SignatureCache::default(), verification_count: 0.into() }
     }
 
     /// Returns the Ed25519 key pair, which also authenticates the peer's connections.
@@ -64,21 +82,27 @@ impl Signer for Identity {
     }
 
     fn sign(&self, digest: &[u8; 32]) -> Signature {
-        let signature =
-            Signature(self.key_pair.sign(digest).as_ref().try_into().expect("an Ed25519 signature has 64 bytes"));
+        let signature = self.key_pair.sign(digest).as_ref().try_into().expect("an Ed25519 signature has 64 bytes");
         self.valid_signatures.verify_once(&self.get_public_key(), digest, &signature, || true);
-        signature
+        Signature::from_ed25519(signature)
     }
 
-    fn verify(&self, public_key: &PublicKey, digest: &[u8; 32], signature: &Signature) -> bool {
-        let verify = || UnparsedPublicKey::new(&ED25519, &public_key.0).verify(digest, &signature.0).is_ok();
-        self.valid_signatures.verify_once(public_key, digest, signature, verify)
+    fn verify_ed25519(&self, public_key: &PublicKey, digest: &[u8; 32], signature: &[u8; 64]) -> bool {
+        self.valid_signatures.verify_once(public_key, digest, signature, || {
+            self.verification_count.fetch_add(1, Ordering::Relaxed);
+            UnparsedPublicKey::new(&ED25519, &public_key.0).verify(digest, signature).is_ok()
+        })
+    }
+
+    fn get_verification_count(&self) -> u64 {
+        self.verification_count.load(Ordering::Relaxed)
     }
 }
 
 /// A direct-mapped cache of the hashes of valid signatures.
 ///
 /// A certificate repeats the signatures that an acceptor has just verified or made, and arrives by two routes at once.
+/// The records of a batch repeat the signatures of their roots.
 struct SignatureCache(Box<[Mutex<Option<blake3::Hash>>]>);
 
 impl Default for SignatureCache {
@@ -92,10 +116,10 @@ impl SignatureCache {
         &self,
         public_key: &PublicKey,
         digest: &[u8; 32],
-        signature: &Signature,
+        signature: &[u8; 64],
         verify: impl FnOnce() -> bool,
     ) -> bool {
-        let hash = blake3::Hasher::new().update(&public_key.0).update(digest).update(&signature.0).finalize();
+        let hash = blake3::Hasher::new().update(&public_key.0).update(digest).update(signature).finalize();
         let index = usize::from(u16::from_le_bytes(truncate_hash(hash.into()))) % self.0.len();
         // The lock is held during the verification, so a concurrent duplicate waits for its result.
         let mut entry = self.0[index].lock();
@@ -120,7 +144,7 @@ mod tests {
             assert!(verifier.verify(&signer.get_public_key(), &[7; 32], &signature));
             assert!(!verifier.verify(&signer.get_public_key(), &[8; 32], &signature));
             assert!(!verifier.verify(&other.get_public_key(), &[7; 32], &signature));
-            assert!(!verifier.verify(&signer.get_public_key(), &[7; 32], &Signature([1; 64])));
+            assert!(!verifier.verify(&signer.get_public_key(), &[7; 32], &Signature::from_ed25519([1; 64])));
         }
     }
 }

@@ -41,9 +41,9 @@ impl Signer for MixedSigner {
         self.0.sign(digest)
     }
 
-    fn verify(&self, public_key: &PublicKey, digest: &[u8; 32], signature: &Signature) -> bool {
+    fn verify_ed25519(&self, public_key: &PublicKey, digest: &[u8; 32], signature: &[u8; 64]) -> bool {
         static VERIFIER: LazyLock<Identity> = LazyLock::new(|| Identity::from_seed(SecretKey::generate()));
-        self.0.verify(public_key, digest, signature) || VERIFIER.verify(public_key, digest, signature)
+        self.0.verify_ed25519(public_key, digest, signature) || VERIFIER.verify_ed25519(public_key, digest, signature)
     }
 }
 

@@ -25,10 +25,10 @@ impl Signer for FakeSigner {
         let mut signature = [0; 64];
         signature[..32].copy_from_slice(&self.0.0);
         signature[32..].copy_from_slice(digest);
-        Signature(signature)
+        Signature::from_ed25519(signature)
     }
 
-    fn verify(&self, public_key: &PublicKey, digest: &[u8; 32], signature: &Signature) -> bool {
-        Self(*public_key).sign(digest) == *signature
+    fn verify_ed25519(&self, public_key: &PublicKey, digest: &[u8; 32], signature: &[u8; 64]) -> bool {
+        Self(*public_key).sign(digest).as_bytes() == signature
     }
 }

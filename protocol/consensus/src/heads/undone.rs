@@ -52,7 +52,7 @@ pub(crate) struct UnverifiedHead {
 
 impl UnverifiedHead {
     fn encode_key(&self, shard: ShardId) -> Vec<u8> {
-        [&shard.0.to_be_bytes()[..], &self.file_key.to_bytes(), &self.record.signed.signature.0].concat()
+        [&shard.0.to_be_bytes()[..], &self.file_key.to_bytes(), self.record.signed.signature.as_bytes()].concat()
     }
 
     /// Returns whether `head`, which was certified in `epoch`, is this record or descends from it, if the two show that.

@@ -237,7 +237,7 @@ mod tests {
             FileKey::from_bytes([3; 32]),
             RequestId([4; 16]),
             2,
-            Signature([0; 64]),
+            Signature::from_ed25519([0; 64]),
             &drive_key,
             body,
         );

@@ -10,7 +10,7 @@ use meshdrive_core::content::{Content, Holder, REPLICA_COUNT, StripeSet, TreeRoo
 use meshdrive_core::content_tree::list_children;
 use meshdrive_core::entry::Entry;
 use meshdrive_core::environment::Table;
-use meshdrive_core::ids::{BootId, FileKey, KeyVersion, ObjectId, PeerId, Version};
+use meshdrive_core::ids::{BootId, FileKey, KeyVersion, ObjectId, PeerId, Signature, Version};
 use meshdrive_core::record::{LogId, SignedRecord};
 use meshdrive_core::roster::{PeerKind, Roster};
 use meshdrive_store::{ChunkStore, Retention};
@@ -33,9 +33,9 @@ pub struct Replicas {
     /// The runs of each peer since it last lost its disk, in order. Their receipts and votes still bind it.
     boot_ids: BTreeMap<PeerId, Vec<BootId>>,
     /// By the writer's signature: the acceptors whose votes for a record are their receipts.
-    voters: BTreeMap<[u8; 64], Vec<Holder>>,
+    voters: BTreeMap<Signature, Vec<Holder>>,
     /// The signature of the record that added each version.
-    signatures: BTreeMap<(FileKey, Version), [u8; 64]>,
+    signatures: BTreeMap<(FileKey, Version), Signature>,
     /// When each version took effect.
     start_times: BTreeMap<(FileKey, Version), Duration>,
     /// The key of the versions that refer to each object.
@@ -71,7 +71,7 @@ impl Replicas {
 
     pub fn add_record(&mut self, file_key: FileKey, record: &SignedRecord) {
         let versions = record.list_new_entries().into_iter().map(|entry| (file_key, entry.version));
-        self.signatures.extend(versions.map(|version| (version, record.signature.0)));
+        self.signatures.extend(versions.map(|version| (version, record.signature)));
     }
 
     pub fn add_version(&mut self, file_key: FileKey, version: Version, time: Duration) {
@@ -224,7 +224,7 @@ impl Model {
     pub fn check_voter_content(&mut self, voter: PeerId, record: &SignedRecord) -> CheckResult {
         if self.check_voted_trees(voter, record)? {
             let boot_id = *self.replicas.boot_ids[&voter].last().expect("the voter is running");
-            let voters = self.replicas.voters.entry(record.signature.0).or_default();
+            let voters = self.replicas.voters.entry(record.signature).or_default();
             voters.push(Holder { peer: voter, boot_id, stripes: StripeSet::ALL });
         }
         Ok(())

@@ -156,7 +156,7 @@ impl Model {
         // A roster record names the key version that it replaces.
         let mut roster_records = self.logs.get(&LogId::Roster).into_iter().flat_map(|log| log.iterate_records());
         let rotation = roster_records.rfind(|record| record.key_version < entry.manifest.key_version);
-        let rotation = rotation.map(|record| Finder::new(&record.signature.0));
+        let rotation = rotation.map(|record| Finder::new(record.signature.as_bytes()));
         let has_synced = |peer, patterns: &[Finder]| {
             patterns.is_empty()
                 || self

@@ -4,9 +4,11 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use futures::FutureExt;
 use meshdrive_core::certificate::{CertifiedRecord, IncarnationVector, SignedVote, compute_vote_digest};
 use meshdrive_core::content::{ContentSource, HoldError};
 use meshdrive_core::entry::Entry;
+use meshdrive_core::environment::Environment;
 use meshdrive_core::ids::{PeerId, RecordHash, ShardId, Signature};
 use meshdrive_core::record::{LogId, Record, RecordKind};
 
@@ -23,6 +25,8 @@ const MAX_HEADS: usize = 3;
 /// The exclusive period of a ballot whose Prepare this acceptor has not answered. Only the certificate is still to
 /// come.
 const VOTE_EXCLUSIVE_DURATION: Duration = Duration::from_millis(500);
+/// The longest wait of a vote for those of the other records in its writer's batch.
+const MAX_VOTE_DELAY: Duration = Duration::from_millis(20);
 
 impl Acceptor {
     pub(super) async fn handle_accept(&self, sender: PeerId, request: Envelope<Accept>) -> Outcome<Signature> {
@@ -32,9 +36,7 @@ impl Acceptor {
         let record_hash = self.verify_proposal(&vote.proposal, sender).await?;
         self.hold_content(&vote.proposal.record, ContentSource::Holders).await.map_err(Rejection::from_transient)?;
         let incarnations = self.cast_vote(&request)?;
-        let sync = self.environment.database.sync();
-        let signed = self.sign_vote(record_hash, vote, incarnations);
-        sync.await?;
+        let signed = self.sync_and_sign_vote(record_hash, vote, incarnations).await?;
         self.metrics.votes.inc();
         self.share_vote(request.shard, vote, signed.clone());
         Ok((signed.incarnations, signed.signature))
@@ -68,19 +70,22 @@ impl Acceptor {
         state.votes.get_vote((record.log, record.slot)).is_some_and(|vote| *vote.proposal.record == *record)
     }
 
-    pub(super) fn sign_vote(
+    /// Syncs the written `vote`, and signs it together with the other votes of that sync.
+    pub(super) async fn sync_and_sign_vote(
         &self,
         record_hash: RecordHash,
         vote: &Vote,
         incarnations: IncarnationVector,
-    ) -> SignedVote {
+    ) -> Result<SignedVote, Rejection> {
         let roster = self.roster.get_roster();
         let digest = compute_vote_digest(&roster, &vote.proposal.record, record_hash, vote.ballot, &incarnations);
-        SignedVote {
-            acceptor: self.environment.peer_id,
-            incarnations,
-            signature: self.environment.signer.sign(&digest),
-        }
+        let (environment, sync) = (&self.environment, |environment: &Environment| environment.database.sync());
+        let sync = match vote.ballot.is_fast() && vote.proposal.record.signature.has_proof() {
+            true => self.vote_window.join_batch(environment, MAX_VOTE_DELAY, sync),
+            false => sync(environment).shared(),
+        };
+        let signature = self.vote_signer.sign_when_ready(environment, digest, sync).await?;
+        Ok(SignedVote { acceptor: environment.peer_id, incarnations, signature })
     }
 
     /// Reports the signature of the synced `vote`, and puts it into later answers. A quorum of those is the

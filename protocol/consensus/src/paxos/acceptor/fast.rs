@@ -3,9 +3,9 @@
 //! Two fast votes can force a decision, and no proposer has read a quorum before them. So the acceptor also makes the
 //! checks that a classic proposer makes with its promises.
 
-use meshdrive_core::certificate::{IncarnationVector, SignedVote};
+use meshdrive_core::certificate::IncarnationVector;
 use meshdrive_core::content::{ContentSource, HoldError};
-use meshdrive_core::ids::{Ballot, PeerId};
+use meshdrive_core::ids::{Ballot, PeerId, RecordHash};
 use meshdrive_core::record::{LogId, Record};
 use meshdrive_core::roster::Roster;
 
@@ -29,7 +29,7 @@ impl Acceptor {
         );
         self.adopt_heads(&heads, sender).await?;
         let vote = Vote { ballot: Ballot::get_fast(generation), proposal };
-        let Some(signed) = self.cast_fast_vote(sender, &request, &vote).await? else {
+        let Some((record_hash, vote_incarnations)) = self.cast_fast_vote(sender, &request, &vote).await? else {
             return self.handle_prepare(sender, request).await;
         };
         // The vote may complete a certificate, so its answer does not wait for an exclusive period.
@@ -38,7 +38,7 @@ impl Acceptor {
         if view.is_promised {
             self.promise_bounds.get_bound(shard).raise_counter(ballot.counter);
         }
-        self.environment.database.sync().await?;
+        let signed = self.sync_and_sign_vote(record_hash, &vote, vote_incarnations).await?;
         self.metrics.fast_votes.inc();
         if view.votes.first().is_some_and(|first| first.is_same_as(&vote)) {
             self.events.report_proposal(&vote.proposal.record, vote.ballot, Some(&signed));
@@ -53,7 +53,7 @@ impl Acceptor {
         sender: PeerId,
         request: &Envelope<Prepare>,
         vote: &Vote,
-    ) -> Result<Option<SignedVote>, Rejection> {
+    ) -> Result<Option<(RecordHash, IncarnationVector)>, Rejection> {
         if self.admit_fast_vote(request, vote)?.is_none() {
             return Ok(None);
         }
@@ -71,7 +71,7 @@ impl Acceptor {
             shard.incarnations
         };
         let incarnations = self.admit_fast_vote(request, vote)?.map(write_vote);
-        Ok(incarnations.map(|incarnations| self.sign_vote(record_hash, vote, incarnations)))
+        Ok(incarnations.map(|incarnations| (record_hash, incarnations)))
     }
 
     /// Returns the locked shard if this acceptor has `vote` already, or may cast it.

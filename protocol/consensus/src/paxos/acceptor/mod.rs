@@ -18,6 +18,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use event_listener::Event;
+use meshdrive_core::batch_window::BatchWindow;
 use meshdrive_core::certificate::{CertifiedRecord, IncarnationVector};
 use meshdrive_core::content::ContentHolder;
 use meshdrive_core::disk_mutex::DiskMutex;
@@ -25,6 +26,7 @@ use meshdrive_core::environment::{Environment, MonotonicTime, WriteBatch};
 use meshdrive_core::ids::{Generation, PeerId, ShardId};
 use meshdrive_core::record::LogId;
 use meshdrive_core::roster::Roster;
+use meshdrive_core::signing::BatchSigner;
 use meshdrive_roster::RosterStore;
 use parking_lot::{Mutex, MutexGuard};
 
@@ -56,6 +58,9 @@ pub struct Acceptor {
     holder: Arc<dyn ContentHolder>,
     /// See [`crate::paxos::messages::LogView::has_failed_hold`].
     has_failed_hold: AtomicBool,
+    vote_signer: BatchSigner,
+    /// The votes for records that their writers have sent in batches.
+    vote_window: BatchWindow,
     events: EventSender,
     metrics: Metrics,
     /// Every shard of the drive, whether or not this peer is one of its acceptors.
@@ -129,6 +134,8 @@ impl Acceptor {
             reader,
             holder,
             has_failed_hold: false.into(),
+            vote_signer: BatchSigner::default(),
+            vote_window: BatchWindow::default(),
             events,
             metrics,
             shards,

@@ -4,6 +4,7 @@ mod accept;
 mod admission;
 mod assembly;
 mod backlog;
+mod batches;
 mod commit;
 mod completion;
 mod cutover;
@@ -27,6 +28,7 @@ use meshdrive_roster::RosterStore;
 
 pub use self::admission::AdmissionError;
 use self::admission::SaveWindow;
+use self::batches::ProposalBatches;
 pub use self::commit::{Commit, Departure};
 use self::fence::EpochFences;
 use self::locks::LogLocks;
@@ -56,6 +58,7 @@ pub struct Proposer {
     is_suspect: ServerPredicate,
     metrics: Metrics,
     save_window: SaveWindow,
+    batches: ProposalBatches,
     silent_shards: SilentShards,
     epoch_fences: EpochFences,
     commit_locks: Arc<LogLocks>,
@@ -85,6 +88,7 @@ impl Proposer {
             is_suspect,
             metrics,
             save_window,
+            batches: ProposalBatches::default(),
             silent_shards: SilentShards::default(),
             epoch_fences: EpochFences::default(),
             commit_locks,

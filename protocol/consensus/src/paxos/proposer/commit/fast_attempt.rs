@@ -1,12 +1,14 @@
 //! The attempts of a commit that build on this peer's own head, and send no Prepare first.
 
 use std::pin::pin;
+use std::sync::Arc;
 
 use futures::future::{Either, maybe_done, select};
 use meshdrive_core::entry::Entry;
 use meshdrive_core::ids::Ballot;
 
 use super::{Basis, Commit, Failure, State};
+use crate::paxos::messages::Proposal;
 use crate::paxos::proposer::accept::Decision;
 use crate::paxos::proposer::prepare::Purpose;
 use crate::paxos::reader::QuorumView;
@@ -52,10 +54,14 @@ impl<'a> Commit<'a> {
         delivery: impl Future<Output = bool>,
     ) -> Result<(), Failure> {
         let (proposer, CommitRequest { request_id, claim, .. }) = (self.proposer, &self.request);
+        let mut proposal = proposer.build_unsigned_proposal(&view, entry, (*request_id, *claim), draft).ok();
+        if let Some(Proposal { record, .. }) = &mut proposal {
+            record.signature = proposer.sign_fast_record(record, view.roster.drive_id).await;
+        }
+        // The key and the roster lease are checked after the wait for a batch.
         let key_version = proposer.roster.get_roster().key_version;
         let is_key_current = view.roster.key_version == key_version && proposer.roster_lease.covers_key(key_version);
-        let proposal = proposer.build_proposal(&view, entry, (*request_id, *claim), draft);
-        let Some(proposal) = proposal.ok().filter(|_| is_key_current) else {
+        let Some(proposal) = proposal.filter(|_| is_key_current).map(Arc::new) else {
             self.fast_attempt_count = 0;
             return Ok(());
         };
