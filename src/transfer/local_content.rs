@@ -20,6 +20,9 @@ use crate::arguments::STANDARD_STREAM;
 const BLOCK_BYTES: u64 = 1 << 20;
 /// How many blocks are read ahead of the connection.
 const READ_AHEAD_BLOCKS: usize = 2;
+/// A file of up to this length is hashed when it is opened, and its body is read from the page cache on the calling
+/// thread. Each change of threads would cost more than the read.
+const MAX_SHORT_BYTES: u64 = 64 << 10;
 
 const CHANGED_REASON: &str = "it changed while it was being read";
 
@@ -43,7 +46,11 @@ impl LocalContent {
     /// Opens `path`. With `is_symlink`, the content is the link's target; otherwise a link is followed.
     pub async fn open(path: &Path, is_symlink: bool) -> Result<Self> {
         let owned_path = path.to_owned();
-        let open = move || if is_symlink { Self::open_symlink(&owned_path) } else { Self::open_file(&owned_path) };
+        let open = move || {
+            let content = if is_symlink { Self::open_symlink(&owned_path) } else { Self::open_file(&owned_path) };
+            // After a failure, `compute_hash` reads the file again and reports it.
+            content.inspect(|content| _ = content.is_short().then(|| content.read_blocks(|_| Ok(()))))
+        };
         let content = tokio::task::spawn_blocking(open).await?.with_context(|| describe_failure(path))?;
         Ok(Self { path: path.to_owned(), ..content })
     }
@@ -82,6 +89,10 @@ impl LocalContent {
 
     pub fn get_size(&self) -> u64 {
         self.metadata.len()
+    }
+
+    fn is_short(&self) -> bool {
+        self.get_size() <= MAX_SHORT_BYTES
     }
 
     /// Reads the whole of a small file.
@@ -123,6 +134,11 @@ impl LocalContent {
         let (sender, mut receiver) = mpsc::channel(READ_AHEAD_BLOCKS);
         let (content, progress) = (self.clone(), progress.clone());
         progress.inc_length(self.get_size());
+        let mut block = Bytes::new();
+        if self.is_short() && self.read_blocks(|bytes| { block = bytes; Ok(()) }).is_ok() {
+            progress.inc(self.get_size());
+            return block.into();
+        }
         tokio::task::spawn_blocking(move || {
             let result = content.read_blocks(|block| {
                 progress.inc(block.len() as u64);

@@ -5,63 +5,84 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::channel::oneshot;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, Shared};
 use parking_lot::Mutex;
 
 use crate::environment::{Environment, StorageError};
-use crate::signing::{MAX_BATCH_LENGTH, Readiness};
+use crate::signing::MAX_BATCH_LENGTH;
 
 /// A batch closes when no operation has joined it for this long.
 const IDLE_TIMEOUT: Duration = Duration::from_millis(3);
 
-struct OpenBatch {
-    length: usize,
-    result: Readiness,
-    /// Dropping it closes the batch.
-    _closer: oneshot::Sender<()>,
+/// The result of the step that the operations of one batch share.
+pub type BatchResult<O = ()> = Shared<BoxFuture<'static, Result<O, StorageError>>>;
+
+struct OpenBatch<I, O> {
+    items: Vec<I>,
+    result: BatchResult<O>,
+    /// Passes the items of a full batch to its task.
+    closer: oneshot::Sender<Vec<I>>,
 }
 
-/// Collects operations into batches of up to [`MAX_BATCH_LENGTH`].
-#[derive(Default)]
-pub struct BatchWindow(Arc<Mutex<Option<OpenBatch>>>);
+/// Collects items `I` into batches of up to [`MAX_BATCH_LENGTH`], each of which has one output `O`.
+pub struct BatchWindow<I = (), O = ()>(Arc<Mutex<Option<OpenBatch<I, O>>>>);
 
-impl BatchWindow {
-    /// Joins the open batch, and returns the result of its shared step, which begins after this call.
+impl<I, O> Default for BatchWindow<I, O> {
+    fn default() -> Self {
+        Self(Arc::default())
+    }
+}
+
+impl<I: Send + 'static, O: Clone + Send + Sync + 'static> BatchWindow<I, O> {
+    /// Adds `item` to the open batch, and returns the result of its shared step, which begins after this call.
     ///
     /// A call that opens a batch supplies that step, and the longest time for which the batch stays open.
-    pub fn join_batch(
+    pub fn join_batch<F: Future<Output = Result<O, StorageError>> + Send>(
         &self,
         environment: &Environment,
+        item: I,
         max_delay: Duration,
-        run_step: impl FnOnce(&Environment) -> BoxFuture<'static, Result<(), StorageError>> + Send + 'static,
-    ) -> Readiness {
+        run_step: impl FnOnce(Vec<I>) -> F + Send + 'static,
+    ) -> BatchResult<O> {
         let mut open_batch = self.0.lock();
         let batch = open_batch.get_or_insert_with(|| {
-            let ((_closer, closing), (sender, receiver)) = (oneshot::channel(), oneshot::channel());
-            let (window, task_environment) = (Self(self.0.clone()), environment.clone());
+            let ((closer, closing), (sender, receiver)) = (oneshot::channel(), oneshot::channel());
+            let (window, clock) = (Self(self.0.clone()), environment.clone());
             environment.spawn(async move {
-                window.wait_until_closed(&task_environment, max_delay, closing).await;
-                _ = sender.send(run_step(&task_environment).await);
+                if let Some(items) = window.wait_for_items(&clock, max_delay, closing).await {
+                    _ = sender.send(run_step(items).await);
+                }
             });
             let result = receiver.map(|result| result.unwrap_or(Err(StorageError::Io("this peer is stopping".into()))));
-            OpenBatch { length: 0, result: result.boxed().shared(), _closer }
+            OpenBatch { items: Vec::new(), result: result.boxed().shared(), closer }
         });
-        batch.length += 1;
+        batch.items.push(item);
         let result = batch.result.clone();
-        open_batch.take_if(|batch| batch.length == MAX_BATCH_LENGTH);
+        if let Some(OpenBatch { items, closer, .. }) = open_batch.take_if(|batch| batch.items.len() == MAX_BATCH_LENGTH) {
+            _ = closer.send(items);
+        }
         result
     }
 
-    async fn wait_until_closed(&self, environment: &Environment, max_delay: Duration, mut closing: oneshot::Receiver<()>) {
+    async fn wait_for_items(
+        &self,
+        environment: &Environment,
+        max_delay: Duration,
+        mut closing: oneshot::Receiver<Vec<I>>,
+    ) -> Option<Vec<I>> {
         let (deadline, mut known_length) = (environment.get_time() + max_delay, 1);
         loop {
-            _ = environment.run_with_timeout(environment.get_remaining_time(deadline).min(IDLE_TIMEOUT), &mut closing).await;
+            let timeout = environment.get_remaining_time(deadline).min(IDLE_TIMEOUT);
+            if let Ok(items) = environment.run_with_timeout(timeout, &mut closing).await {
+                return items.ok();
+            }
             let mut open_batch = self.0.lock();
-            // Under the lock, an open `closing` shows that the open batch is still this one.
-            let Some(batch) = open_batch.as_ref().filter(|_| closing.try_recv().is_ok()) else { return };
-            if std::mem::replace(&mut known_length, batch.length) == batch.length || environment.get_time() >= deadline {
-                *open_batch = None;
-                return;
+            if let Some(items) = closing.try_recv().ok()? {
+                return Some(items);
+            }
+            let length = open_batch.as_ref()?.items.len();
+            if std::mem::replace(&mut known_length, length) == length || environment.get_time() >= deadline {
+                return open_batch.take().map(|batch| batch.items);
             }
         }
     }

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use aws_lc_rs::signature::{ED25519, Ed25519KeyPair, KeyPair, UnparsedPublicKey};
 use parking_lot::Mutex;
 
-pub use self::batch_signer::{BatchSigner, Readiness};
+pub use self::batch_signer::BatchSigner;
 pub use self::key_agreement::KeyAgreement;
 pub use self::signature::{MAX_BATCH_LENGTH, Signature};
 use crate::codec::truncate_hash;

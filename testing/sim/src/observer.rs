@@ -76,6 +76,9 @@ impl Observer {
         let Envelope { shard, generation, roster, body: FastAccept { prepare, proposal, .. } } =
             decode_message(request);
         let (request, ballot) = (Envelope { shard, generation, roster, body: prepare }, Ballot::get_fast(generation));
+        let mut response: Response<LogView> = decode_message(reply);
+        response.result.iter_mut().for_each(|(_, view)| view.restore_vote(generation, &proposal));
+        let reply = &meshdrive_core::codec::encode(&response);
         self.check_promise(&request, reply);
         if let Some((responder, LogView { signed_vote: Some(vote), votes, .. })) = self.open_reply(&request, reply)
             && votes[0].ballot == ballot

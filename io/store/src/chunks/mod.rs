@@ -248,6 +248,19 @@ impl ChunkStore {
         })
     }
 
+    /// Keeps a short `object` in memory, so that [`ChunkStore::retain`] writes its only copy. Returns its ID, which it adds
+    /// to `protection`, unless the caller has to [put](ChunkStore::put) it.
+    pub fn stage_object(&self, object: &[u8], protection: &Protection) -> Option<ObjectId> {
+        let id = (object.len() as u64 <= MAX_INLINE_WRITE_BYTES).then(|| ObjectId::compute(object))?;
+        protection.add(id);
+        self.packs.buffer.lock().stage_object(id, object, |id| self.packs.is_protected(id)).then_some(id)
+    }
+
+    /// Returns whether `id` is in memory, and waits for its first write.
+    pub fn is_staged(&self, id: ObjectId) -> bool {
+        self.packs.buffer.lock().get(id).is_some()
+    }
+
     /// Makes the index rows of all cache entries durable, so that they outlive this process. Their bytes are not synced.
     pub async fn sync_cache_index(&self) -> Result<(), StorageError> {
         let entry_count = self.packs.cache_entry_count.load(Ordering::SeqCst);

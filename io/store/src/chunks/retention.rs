@@ -12,7 +12,7 @@ use super::pack_directory::PackId;
 use super::pack_files::Extent;
 use super::packs::reclamation::is_dense;
 use super::packs::{ObjectCopy, Packs};
-use super::{ChunkStore, MAX_INLINE_WRITE_BYTES, Protection, Retention, add_cache_entry};
+use super::{ChunkStore, MAX_INLINE_WRITE_BYTES, Protection, Retention};
 use crate::blocking::run_disk_call;
 use crate::error::convert_io_error;
 
@@ -26,6 +26,10 @@ type PackEntries = Vec<(ObjectId, Extent)>;
 
 fn count_bytes(entries: &PackEntries) -> u64 {
     entries.iter().map(|(_, extent)| extent.length).sum()
+}
+
+fn choose_durable_class(byte_count: u64) -> WriteClass {
+    if byte_count >= BULK_BYTES { WriteClass::BulkDurable } else { WriteClass::SmallDurable }
 }
 
 impl ChunkStore {
@@ -55,7 +59,7 @@ impl Packs {
         let mut pending_ids: Vec<ObjectId> = ids.iter().copied().filter(|id| seen_ids.insert(*id)).collect();
         let mut missing_ids = Vec::new();
         self.verify_objects(&pending_ids).await;
-        self.store_buffered_objects(&pending_ids).await?;
+        self.retain_buffered_objects(retention, &pending_ids).await?;
         // A later pass finds the objects that an earlier one dropped as corrupt.
         while !pending_ids.is_empty() {
             let mut packs: BTreeMap<PackId, PackEntries> = BTreeMap::new();
@@ -71,7 +75,7 @@ impl Packs {
             }
             let byte_count = packs.values().map(count_bytes).sum();
             self.check_space(byte_count)?;
-            let class = if byte_count >= BULK_BYTES { WriteClass::BulkDurable } else { WriteClass::SmallDurable };
+            let class = choose_durable_class(byte_count);
             let tasks = stream::iter(packs).map(|(pack, entries)| self.retain_entries(retention, class, pack, entries));
             tasks.buffer_unordered(MAX_CONCURRENT_PACKS).try_collect::<()>().await?;
         }
@@ -80,15 +84,27 @@ impl Packs {
         Ok(missing_ids)
     }
 
-    /// Writes those of `ids` that are in memory only.
-    async fn store_buffered_objects(self: &Arc<Self>, ids: &[ObjectId]) -> Result<(), StorageError> {
-        for &id in ids {
-            let Some(object) = self.buffer.lock().get(id) else { continue };
+    /// Writes those of `ids` that are in memory only, directly to a durable pack.
+    async fn retain_buffered_objects(self: &Arc<Self>, retention: Retention, ids: &[ObjectId]) -> Result<(), StorageError> {
+        let objects = Vec::from_iter(ids.iter().filter_map(|&id| Some((id, self.buffer.lock().get(id)?))));
+        let mut new_objects = Vec::new();
+        for (id, object) in objects.iter().cloned() {
             if self.needs_replacement(id) {
                 self.replace_copy(id, object).await?;
-            } else {
-                self.run_blocking(move |packs| add_cache_entry(packs, WriteClass::Cache, id, object)).await?;
+            } else if !self.find_location(id).is_some_and(Location::is_retained) {
+                new_objects.push((id, object));
             }
+        }
+        let byte_count = new_objects.iter().map(|(_, object)| object.len() as u64).sum();
+        self.check_space(byte_count)?;
+        let write_copies = move |packs: &Arc<Self>| -> Result<_, _> {
+            new_objects.iter().map(|(id, object)| packs.write_copy(choose_durable_class(byte_count), *id, object)).collect()
+        };
+        let is_short = byte_count <= MAX_INLINE_WRITE_BYTES;
+        let copies = if is_short { write_copies(self) } else { self.run_blocking(write_copies).await };
+        self.retain_copies(retention, copies?).await?;
+        for (id, object) in objects {
+            self.memory_cache.lock().insert(id, object.clone(), object.len());
             self.buffer.lock().remove(id);
         }
         Ok(())
@@ -100,6 +116,9 @@ impl Packs {
             return Ok(());
         }
         let space = self.disk.measure_space();
+        if space.needs_eviction() {
+            self.request_reclamation();
+        }
         let has_room = |evictable_bytes| space.get_available_bytes(evictable_bytes) >= byte_count;
         if !has_room(0) && !has_room(self.count_evictable_bytes()) {
             self.disk.record_error("retain objects", None, &std::io::ErrorKind::StorageFull.into());
@@ -128,13 +147,18 @@ impl Packs {
     ) -> Result<(), StorageError> {
         let ids: Vec<ObjectId> = entries.iter().map(|(id, _)| *id).collect();
         let is_in_memory = |id| self.memory_cache.lock().get(id).is_some();
-        let mut copies = if let Some(copies) = self.adopt_entries(pack, &entries)? {
+        let copies = if let Some(copies) = self.adopt_entries(pack, &entries)? {
             copies
         } else if count_bytes(&entries) <= MAX_INLINE_WRITE_BYTES && ids.iter().all(is_in_memory) {
             self.copy_objects(class, &ids)?
         } else {
             self.run_blocking(move |packs| packs.copy_objects(class, &ids)).await?
         };
+        self.retain_copies(retention, copies).await
+    }
+
+    /// Syncs `copies`, and then points the index to them.
+    async fn retain_copies(self: &Arc<Self>, retention: Retention, mut copies: Vec<ObjectCopy>) -> Result<(), StorageError> {
         self.sync_copies(&copies).await?;
         if copies.iter().any(|copy| !copy.file.has_seen_all_writes) {
             copies = self.run_blocking(|packs| packs.select_intact_copies(copies)).await;

@@ -97,6 +97,22 @@ fn select_rows(sqlite: &rusqlite::Connection, range: &KeyRange, limit: usize) ->
     Ok(rows)
 }
 
+/// Like [`select_rows`], for one key. As a single statement it needs no transaction.
+fn select_value(sqlite: &rusqlite::Connection, key: &[u8]) -> rusqlite::Result<Option<Bytes>> {
+    let mut statement = sqlite.prepare_cached(
+        "SELECT value, checksum, (SELECT checksum FROM entries INDEXED BY checksums WHERE key = ?1)
+         FROM (SELECT 1) LEFT JOIN entries INDEXED BY sqlite_autoindex_entries_1 ON key = ?1",
+    )?;
+    match statement.query_row([key], |row| <(Option<Vec<u8>>, Option<i32>, Option<i32>)>::try_from(row))? {
+        (None, None, None) => Ok(None),
+        (Some(value), Some(checksum), Some(expected)) if [checksum, expected] == [compute_checksum(key, &value); 2] => {
+            Ok(Some(value.into()))
+        }
+        (Some(_), Some(_), Some(_)) => Err(build_corruption_error("a row does not match its checksum")),
+        _ => Err(build_corruption_error("a row is missing from one of the two indexes")),
+    }
+}
+
 fn build_point_range(key: &[u8]) -> KeyRange {
     key.to_vec()..get_successor(key)
 }
@@ -182,7 +198,7 @@ impl Connection {
     }
 
     pub fn read_value(&self, key: &[u8]) -> Result<Option<Bytes>, OpenError> {
-        Ok(self.read_rows(&build_point_range(key), 1)?.pop().map(|(_, value)| value))
+        self.run_sql(|sqlite| select_value(sqlite, key))
     }
 
     pub fn read_rows(&self, range: &KeyRange, limit: usize) -> Result<Vec<Row>, OpenError> {

@@ -3,6 +3,7 @@
 
 mod checked_file;
 mod connection;
+mod empty_prefixes;
 mod failure;
 mod overlay;
 mod page_scan;
@@ -25,11 +26,12 @@ use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::future::BoxFuture;
 use meshdrive_core::codec::{DecodeError, decode, encode};
-use meshdrive_core::environment::{Database, Row, StorageError, Table, WriteBatch};
+use meshdrive_core::environment::{Database, Row, StorageError, Table, WriteBatch, get_prefix_end};
 use meshdrive_platform::sync_directory;
 use parking_lot::{Condvar, Mutex, RwLock};
 
 use self::connection::Connection;
+use self::empty_prefixes::{EmptyPrefixes, Prefix};
 pub use self::failure::set_corruption_handler;
 use self::failure::{CORRUPTION_SUFFIX, stop_peer};
 use self::overlay::{Overlay, TABLE_PREFIX_BYTES, build_key_range, build_stored_key, count_row_bytes, get_successor};
@@ -59,6 +61,7 @@ struct State {
     committing: Arc<Overlay>,
     /// The current values of recently read keys; `None` for a missing key.
     row_cache: ByteCache<Vec<u8>, Option<Bytes>>,
+    empty_prefixes: EmptyPrefixes,
     /// The encodings of the newest batches, which are neither in the redo log nor in SQLite.
     unlogged_batches: VecDeque<Bytes>,
     unlogged_bytes: usize,
@@ -87,6 +90,7 @@ impl State {
             pending,
             committing: Arc::default(),
             row_cache: ByteCache::new(row_cache_bytes),
+            empty_prefixes: EmptyPrefixes::default(),
             unlogged_batches: VecDeque::new(),
             unlogged_bytes: 0,
             commit_count: 0,
@@ -229,6 +233,16 @@ impl SqliteDatabase {
         self.shared.commit_finished.wait_while(&mut state, |state| state.is_commit_requested);
     }
 
+    /// Marks `prefix` as empty if it is, and if no commit has finished since there were `commit_count`.
+    fn query_prefix(&self, prefix: Prefix, commit_count: u64) {
+        let Bound::Excluded(end) = get_prefix_end(&prefix) else { return };
+        let is_empty = self.readers.run_query(|reader| reader.read_rows(&(prefix.to_vec()..end), 1)).is_empty();
+        let mut state = self.shared.state.lock();
+        if is_empty && state.commit_count == commit_count {
+            state.empty_prefixes.mark_empty(prefix);
+        }
+    }
+
     /// Reads up to `limit` rows of any table from `cursor` on, which stops the peer if one is damaged. Returns the next
     /// cursor, unless they were the last. The first cursor is empty.
     pub fn verify_rows(&self, cursor: Vec<u8>, limit: usize) -> Option<Vec<u8>> {
@@ -244,6 +258,9 @@ impl Database for SqliteDatabase {
         if let Some(value) = state.row_cache.get(&key).or_else(|| state.find_change(&key)) {
             return value;
         }
+        if state.empty_prefixes.covers_key(&key) {
+            return None;
+        }
         let (commit_count, batch_count) = (state.commit_count, state.batch_count);
         drop(state);
 
@@ -252,10 +269,13 @@ impl Database for SqliteDatabase {
         let mut state = self.shared.state.lock();
         let is_current = state.batch_count == batch_count
             || (state.commit_count == commit_count && state.find_change(&key).is_none());
+        let prefix = value.is_none().then(|| state.empty_prefixes.record_miss(&key)).flatten();
         if is_current {
             let row_bytes = count_row_bytes(&key, &value);
             state.row_cache.insert(key, value.clone(), row_bytes);
         }
+        drop(state);
+        prefix.inspect(|&prefix| self.query_prefix(prefix, commit_count));
         value
     }
 

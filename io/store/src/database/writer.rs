@@ -78,6 +78,7 @@ impl Writer {
         let changes = std::mem::take(&mut state.committing);
         if let Some(batch_count) = committed_count {
             state.commit_count += 1;
+            state.empty_prefixes = Default::default();
             state.discard_unlogged_batches(batch_count);
         } else {
             for (key, value) in std::mem::replace(&mut state.pending, Arc::unwrap_or_clone(changes)).rows {

@@ -209,6 +209,17 @@ pub struct LogView {
     pub has_failed_hold: bool,
     /// Whether this acceptor has attested [`Prepare::links`], after it had the head of this view.
     pub has_attested: bool,
+    /// Whether `votes` lacks its first element, which is the vote that the sender's [`FastAccept`] has asked for.
+    pub omits_requested_vote: bool,
+}
+
+impl LogView {
+    /// Completes the answer of an acceptor of `generation` to a [`FastAccept`] of `proposal`.
+    pub fn restore_vote(&mut self, generation: Generation, proposal: &Arc<Proposal>) {
+        if std::mem::take(&mut self.omits_requested_vote) {
+            self.votes.insert(0, Vote { ballot: Ballot::get_fast(generation), proposal: proposal.clone() });
+        }
+    }
 }
 
 /// Asks for a promise. An acceptor at which a lease excludes `claim` answers without one.

@@ -3,18 +3,15 @@
 use std::sync::{Arc, OnceLock};
 
 use futures::FutureExt;
-use futures::future::{BoxFuture, Shared};
 use parking_lot::Mutex;
 
 use super::{MAX_BATCH_LENGTH, Signature};
+use crate::batch_window::BatchResult;
 use crate::environment::{Environment, StorageError};
-
-/// Completes when a digest may be signed, or with the reason why it never may.
-pub type Readiness = Shared<BoxFuture<'static, Result<(), StorageError>>>;
 
 struct PendingDigest {
     digest: [u8; 32],
-    readiness: Readiness,
+    readiness: BatchResult,
     signature: Arc<OnceLock<Signature>>,
 }
 
@@ -32,7 +29,7 @@ impl BatchSigner {
         &self,
         environment: &Environment,
         digest: [u8; 32],
-        readiness: Readiness,
+        readiness: BatchResult,
     ) -> Result<Signature, StorageError> {
         let signature = Arc::new(OnceLock::new());
         let pending = PendingDigest { digest, readiness: readiness.clone(), signature: signature.clone() };

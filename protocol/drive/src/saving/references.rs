@@ -27,6 +27,8 @@ use crate::saving::chunker::Chunker;
 const MIN_FILE_BYTES: u64 = 4096;
 /// Ranges under this fraction of a chunk, on average, are only compressed. Each would make readers decode a whole chunk.
 const MIN_RANGE_DIVISOR: u64 = 2;
+/// A busy peer compares no new file of up to this length with others. The search costs more than a patch could save.
+const MAX_IMPORTED_BYTES: u64 = 16 << 10;
 const MAX_RECENT_FILES: usize = 1024;
 /// Each candidate costs the decryption of a chunk.
 const MAX_CANDIDATE_COUNT: usize = 3;
@@ -198,6 +200,9 @@ impl FileSaver {
         let size = chunker.get_length();
         if let Some(reference) = head.file.as_ref().and_then(DeltaReference::from_version) {
             return self.open_reference(reference, size).await;
+        }
+        if size.is_some_and(|size| size <= MAX_IMPORTED_BYTES) && self.consensus.proposer.is_busy() {
+            return None;
         }
         let mut fallback = None;
         for candidate in self.recent_files.list_candidates(write.get_path(), size) {

@@ -4,13 +4,11 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::try_join;
 use meshdrive_core::content::{REPLICA_COUNT, StripeSet, TreeRoot};
 use meshdrive_core::content_tree::{ContentError, FULL_PAGE_BYTES};
 use meshdrive_core::environment::Priority;
 use meshdrive_core::ids::{FileKey, ObjectId, PeerId};
 use meshdrive_core::topology::Health;
-use meshdrive_store::Retention;
 
 use super::references::{Acquisition, RetirementPolicy};
 use crate::transfer::BlockService;
@@ -131,8 +129,7 @@ impl BlockService {
         // The second attempt fetches the cache entries that the first found to be corrupt.
         for _ in 0..2 {
             self.top_up(fetcher.clone(), ids).await?;
-            let retention = try_join(self.store.retain(Retention::Replica, ids), self.environment.database.sync());
-            if retention.await.map_err(ContentError::Storage)?.0.is_empty() {
+            if self.retain_replicas(fetcher.origin.writer, ids).await.map_err(ContentError::Storage)? {
                 return Ok(());
             }
         }

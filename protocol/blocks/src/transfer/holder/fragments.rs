@@ -136,7 +136,7 @@ impl BlockService {
             return self.accept_push(sender, push.plan, objects).await;
         }
         let protection = self.store.protect([]);
-        let ids = self.receive_objects(sender, objects, Some(&protection)).await.unwrap_or_default();
+        let ids = self.receive_replicas(sender, objects, &protection).await.unwrap_or_default();
         self.environment.spawn(self.environment.sleep(REQUEST_DELAY).map(move |()| drop(protection)));
         self.finish_import(export_id, ids);
     }

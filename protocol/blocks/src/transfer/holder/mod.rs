@@ -1,6 +1,7 @@
 //! The server's side of a save: receiving objects, syncing them, signing receipts and recording replica references.
 
 mod acquire;
+mod batches;
 mod chain;
 mod copy_window;
 mod deltas;
@@ -29,6 +30,7 @@ pub struct HolderState {
     uploads: Mutex<incoming_uploads::IncomingUploads>,
     pending_receipts: Mutex<receipts::PendingReceipts>,
     arrivals: votes::Arrivals,
+    batches: batches::ReplicaBatches,
     imports: fragments::Imports,
     recent_deltas: deltas::RecentDeltas,
     copy_window: copy_window::CopyWindow,

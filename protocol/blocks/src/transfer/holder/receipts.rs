@@ -37,7 +37,7 @@ impl BlockService {
             self.start_push(plan, &objects);
         }
         let protection = self.store.protect([]);
-        let mut ids = match self.receive_objects(writer, objects, Some(&protection)).await {
+        let mut ids = match self.receive_replicas(writer, objects, &protection).await {
             Ok(ids) => ids,
             Err(error) => return ReceiptReply::StorageFailed(error),
         };

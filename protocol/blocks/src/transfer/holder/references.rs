@@ -292,6 +292,21 @@ impl BlockService {
         }
     }
 
+    /// Has the effect of an acquisition of all of `root` and returns true, if the last one of `file_key` has synced that.
+    ///
+    /// The new nonce is durable with the next sync, which a vote needs anyway.
+    pub(super) fn renew_synced_tree(&self, file_key: FileKey, root: TreeRoot) -> bool {
+        let expected = (root, StripeSet::ALL, self.store.get_corrupt_count());
+        let mut reference_tracker = self.holder.reference_tracker.lock();
+        let known = reference_tracker.synced_trees.get(&file_key).map(|it| (it.root, it.stripes, it.corrupt_count));
+        let is_synced = known == Some(expected) && !self.get_topology().is_retired;
+        if is_synced {
+            reference_tracker.acquisition_count += 1;
+            self.write_reference(&reference_tracker, file_key, root, StripeSet::ALL);
+        }
+        is_synced
+    }
+
     /// Deletes `reference` and returns true, unless a receipt for it has begun or been given since it was read.
     /// It waits for a running [`super::Sweep`] to end. The next sweep releases the objects.
     pub async fn release_reference(&self, reference: &ReplicaReference) -> bool {

@@ -66,6 +66,9 @@ impl ContentHolder for VoteHolder {
                 .await
                 .or(Err(HoldError::NotDelivered))?;
         }
+        if block_service.renew_synced_tree(file_key, root) {
+            return Ok(());
+        }
         let origin = Origin {
             file_key,
             root: Some(root),

@@ -8,7 +8,6 @@ use futures::FutureExt;
 use meshdrive_core::certificate::{CertifiedRecord, IncarnationVector, SignedVote, compute_vote_digest};
 use meshdrive_core::content::{ContentSource, HoldError};
 use meshdrive_core::entry::Entry;
-use meshdrive_core::environment::Environment;
 use meshdrive_core::ids::{PeerId, RecordHash, ShardId, Signature};
 use meshdrive_core::record::{LogId, Record, RecordKind};
 
@@ -79,10 +78,10 @@ impl Acceptor {
     ) -> Result<SignedVote, Rejection> {
         let roster = self.roster.get_roster();
         let digest = compute_vote_digest(&roster, &vote.proposal.record, record_hash, vote.ballot, &incarnations);
-        let (environment, sync) = (&self.environment, |environment: &Environment| environment.database.sync());
+        let (environment, database) = (&self.environment, self.environment.database.clone());
         let sync = match vote.ballot.is_fast() && vote.proposal.record.signature.has_proof() {
-            true => self.vote_window.join_batch(environment, MAX_VOTE_DELAY, sync),
-            false => sync(environment).shared(),
+            true => self.vote_window.join_batch(environment, (), MAX_VOTE_DELAY, move |_| database.sync()),
+            false => database.sync().shared(),
         };
         let signature = self.vote_signer.sign_when_ready(environment, digest, sync).await?;
         Ok(SignedVote { acceptor: environment.peer_id, incarnations, signature })

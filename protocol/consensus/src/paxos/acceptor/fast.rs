@@ -42,7 +42,8 @@ impl Acceptor {
         self.metrics.fast_votes.inc();
         if view.votes.first().is_some_and(|first| first.is_same_as(&vote)) {
             self.events.report_proposal(&vote.proposal.record, vote.ballot, Some(&signed));
-            view.signed_vote = Some(signed);
+            view.votes.remove(0);
+            (view.signed_vote, view.omits_requested_vote) = (Some(signed), true);
         }
         Ok((incarnations, view))
     }

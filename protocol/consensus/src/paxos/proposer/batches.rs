@@ -5,7 +5,6 @@
 
 use std::time::Duration;
 
-use futures::FutureExt;
 use meshdrive_core::batch_window::BatchWindow;
 use meshdrive_core::ids::{DriveId, Signature};
 use meshdrive_core::record::{Record, compute_writer_digest};
@@ -33,7 +32,7 @@ impl Proposer {
         // A retry may build a record without a new entry again, and must then give it the same signature.
         if log_count >= MIN_BUSY_LOG_COUNT && !record.list_new_entries().is_empty() {
             let max_delay = (DELAY_PER_LOG * log_count as u32).min(MAX_DELAY);
-            let closing = self.batches.window.join_batch(environment, max_delay, |_| futures::future::ok(()).boxed());
+            let closing = self.batches.window.join_batch(environment, (), max_delay, |_| futures::future::ok(()));
             if let Ok(signature) = self.batches.signer.sign_when_ready(environment, digest, closing).await {
                 return signature;
             }

@@ -198,10 +198,12 @@ impl Proposer {
         }
         if let Some(head) = view.head.as_ref().filter(|_| is_assembled && target_slot.is_some()) {
             // A slot needs completion when its proposer has failed, so nobody else announces the record.
-            // Gossip brings a fast commit to the acceptors one hop later, and takes it over a slow uplink only once.
+            // Gossip brings a fast commit to the acceptors one hop later, but takes it over a slow uplink only once, and
+            // has one message for a whole batch.
             let (topology, mut acceptors) = (self.roster.get_topology(), ballot_guard.group.acceptors.clone());
             let is_slow_site = !topology.is_well_connected(self.environment.peer_id);
             acceptors.retain(|&acceptor| !(is_fast && is_slow_site) || topology.is_local(acceptor));
+            acceptors.retain(|_| !(is_fast && head.signed.signature.has_proof()));
             self.announce_record(head, &acceptors).await?;
         }
         // A head from a lower ballot got its votes before the promises, so they report every request up to it.
@@ -238,7 +240,7 @@ impl Proposer {
                 view.is_promised || has_fast_vote || request.target_slot.is_some_and(|slot| view.head_slot >= slot)
             };
             let request_promise = |acceptor| match &fast_request {
-                Some(request) => self.client.call_acceptor(&group, acceptor, request.clone()).left_future(),
+                Some(request) => self.request_fast_vote(&group, acceptor, request).left_future(),
                 None => self.request_promise(&group, acceptor, &request).right_future(),
             };
             let mut round = Round::new(&self.environment, &group, request_promise);
@@ -248,6 +250,12 @@ impl Proposer {
             }
         };
         stream::select(run_round.into_stream().filter_map(async |()| None), receiver).boxed()
+    }
+
+    async fn request_fast_vote(&self, group: &Group, acceptor: PeerId, request: &FastAccept) -> Result<Answer<LogView>, Rejection> {
+        let mut answer = self.client.call_acceptor(group, acceptor, request.clone()).await?;
+        answer.value.restore_vote(group.generation, &request.proposal);
+        Ok(answer)
     }
 
     /// Returns another quorum's promises for `request`, if the acceptors other than `voter` give them soon.
