@@ -135,7 +135,14 @@ impl LocalContent {
         let (content, progress) = (self.clone(), progress.clone());
         progress.inc_length(self.get_size());
         let mut block = Bytes::new();
-        if self.is_short() && self.read_blocks(|bytes| { block = bytes; Ok(()) }).is_ok() {
+        if self.is_short()
+            && self
+                .read_blocks(|bytes| {
+                    block = bytes;
+                    Ok(())
+                })
+                .is_ok()
+        {
             progress.inc(self.get_size());
             return block.into();
         }

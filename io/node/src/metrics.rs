@@ -81,7 +81,11 @@ impl Node {
         gauges.register("single_site_bytes", help, single_site_bytes);
         gauges.register("oldest_single_site_seconds", "Age of the oldest save among those bytes", single_site_ages);
         let verification_count = ConstCounter::new(self.directory.identity.get_verification_count());
-        gauges.register("signature_verifications", "Ed25519 signatures that this peer has verified", verification_count);
+        gauges.register(
+            "signature_verifications",
+            "Ed25519 signatures that this peer has verified",
+            verification_count,
+        );
         let mut output = String::new();
         text::encode_registry(&mut output, &gauges)
             .and_then(|()| text::encode(&mut output, &self.metrics))

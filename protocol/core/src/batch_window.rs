@@ -58,7 +58,8 @@ impl<I: Send + 'static, O: Clone + Send + Sync + 'static> BatchWindow<I, O> {
         });
         batch.items.push(item);
         let result = batch.result.clone();
-        if let Some(OpenBatch { items, closer, .. }) = open_batch.take_if(|batch| batch.items.len() == MAX_BATCH_LENGTH) {
+        if let Some(OpenBatch { items, closer, .. }) = open_batch.take_if(|batch| batch.items.len() == MAX_BATCH_LENGTH)
+        {
             _ = closer.send(items);
         }
         result

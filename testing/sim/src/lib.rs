@@ -35,7 +35,7 @@ use crate::checker::{CheckResult, Checker};
 use crate::cluster::Cluster;
 use crate::faults::FaultInjector;
 use crate::plan::Plan;
-use crate::profile::{PROFILES, Profile, RECORD_PROFILES};
+use crate::profile::{BATCH_PROFILES, PROFILES, Profile, RECORD_PROFILES};
 use crate::workload::Administrator;
 
 /// One seed in this many selects a schedule of `restores`.
@@ -44,6 +44,8 @@ const RESTORE_SCHEDULE_INTERVAL: u64 = 16;
 const RESAVE_SCHEDULE_INTERVAL: u64 = 64;
 /// One seed in this many selects a schedule of `placements`.
 const PLACEMENT_SCHEDULE_INTERVAL: u64 = 64;
+/// One seed in this many selects one of [`BATCH_PROFILES`].
+const BATCH_SCHEDULE_INTERVAL: u64 = 64;
 /// One seed in this many selects one of [`RECORD_PROFILES`].
 const COLLECTION_SCHEDULE_INTERVAL: u64 = 24;
 /// One seed in this many selects a schedule of `restores` in which records are collected.
@@ -94,6 +96,9 @@ pub fn has_profile(seed: u64, name: &str) -> bool {
 
 /// Returns the profiles from which a schedule without restores draws one.
 fn select_profiles(seed: u64) -> &'static [&'static Profile] {
+    if seed % BATCH_SCHEDULE_INTERVAL == 37 {
+        return &BATCH_PROFILES;
+    }
     if seed.is_multiple_of(COLLECTION_SCHEDULE_INTERVAL) { &RECORD_PROFILES } else { &PROFILES }
 }
 

@@ -96,6 +96,7 @@ impl Observer {
             });
             self.checker.lock_model().observe_roster(self.roster.get_roster());
             self.checker.check(|model| model.check_voter_content(self.peer, &proposal.record));
+            self.checker.add_count("fast votes for batched records", proposal.record.signature.has_proof().into());
             self.checker.check(|model| model.add_vote(ballot, &proposal.record, voter));
         }
     }
@@ -105,6 +106,8 @@ impl Observer {
         if let Some((responder, _)) = self.open_reply::<_, Signature>(&request, reply) {
             self.checker.lock_model().observe_roster(self.roster.get_roster());
             let vote = request.body.vote;
+            self.checker
+                .add_count("classic votes for batched records", vote.proposal.record.signature.has_proof().into());
             self.checker.check(|model| model.check_voter_content(self.peer, &vote.proposal.record));
             self.checker.check(|model| model.check_voted_key(&vote.proposal.record, self.key_version));
             self.checker.check(|model| model.add_vote(vote.ballot, &vote.proposal.record, responder));

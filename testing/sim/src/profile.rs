@@ -41,6 +41,8 @@ pub enum Operation {
     WatchPrefix,
     RenameRepeatedly,
     SaveLargeFileSet,
+    /// So many saves at once that their records share signatures.
+    SaveBatch,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -339,6 +341,20 @@ const COLLECTED_PARTS: Profile = Profile {
     trigger_probabilities: &[0.0, 0.0, 0.03],
     ..RECORDS
 };
+
+/// Faults and rivals strike single records of a batch.
+const BATCHES: Profile = Profile {
+    name: "batches",
+    server_counts: &[5, 5, 6, 7],
+    min_pace_ms: 60.0,
+    body_lengths: &[0, 100, 100],
+    operations: &[SaveBatch],
+    change_counts: &[0, 0, 1, 2],
+    trigger_probabilities: &[0.0, 0.003, 0.02],
+    ..MIXED
+};
+
+pub const BATCH_PROFILES: [&Profile; 1] = [&BATCHES];
 
 pub const RECORD_PROFILES: [&Profile; 2] = [&RECORDS, &COLLECTED_PARTS];
 

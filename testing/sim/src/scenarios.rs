@@ -1,6 +1,7 @@
 //! Scripted schedules for races that random schedules meet too rarely.
 
 mod backups;
+mod batches;
 mod catalogs;
 mod claimed_paths;
 mod cold_start;

@@ -41,7 +41,13 @@ impl ObjectBuffer {
         self.insert_within(MAX_STAGED_BYTES, id, object, is_protected)
     }
 
-    fn insert_within(&mut self, max_bytes: usize, id: ObjectId, object: &[u8], is_protected: impl Fn(ObjectId) -> bool) -> bool {
+    fn insert_within(
+        &mut self,
+        max_bytes: usize,
+        id: ObjectId,
+        object: &[u8],
+        is_protected: impl Fn(ObjectId) -> bool,
+    ) -> bool {
         if self.objects.to_back(&id).is_some() {
             return true;
         }

@@ -85,7 +85,11 @@ impl Packs {
     }
 
     /// Writes those of `ids` that are in memory only, directly to a durable pack.
-    async fn retain_buffered_objects(self: &Arc<Self>, retention: Retention, ids: &[ObjectId]) -> Result<(), StorageError> {
+    async fn retain_buffered_objects(
+        self: &Arc<Self>,
+        retention: Retention,
+        ids: &[ObjectId],
+    ) -> Result<(), StorageError> {
         let objects = Vec::from_iter(ids.iter().filter_map(|&id| Some((id, self.buffer.lock().get(id)?))));
         let mut new_objects = Vec::new();
         for (id, object) in objects.iter().cloned() {
@@ -98,7 +102,10 @@ impl Packs {
         let byte_count = new_objects.iter().map(|(_, object)| object.len() as u64).sum();
         self.check_space(byte_count)?;
         let write_copies = move |packs: &Arc<Self>| -> Result<_, _> {
-            new_objects.iter().map(|(id, object)| packs.write_copy(choose_durable_class(byte_count), *id, object)).collect()
+            new_objects
+                .iter()
+                .map(|(id, object)| packs.write_copy(choose_durable_class(byte_count), *id, object))
+                .collect()
         };
         let is_short = byte_count <= MAX_INLINE_WRITE_BYTES;
         let copies = if is_short { write_copies(self) } else { self.run_blocking(write_copies).await };
@@ -158,7 +165,11 @@ impl Packs {
     }
 
     /// Syncs `copies`, and then points the index to them.
-    async fn retain_copies(self: &Arc<Self>, retention: Retention, mut copies: Vec<ObjectCopy>) -> Result<(), StorageError> {
+    async fn retain_copies(
+        self: &Arc<Self>,
+        retention: Retention,
+        mut copies: Vec<ObjectCopy>,
+    ) -> Result<(), StorageError> {
         self.sync_copies(&copies).await?;
         if copies.iter().any(|copy| !copy.file.has_seen_all_writes) {
             copies = self.run_blocking(|packs| packs.select_intact_copies(copies)).await;

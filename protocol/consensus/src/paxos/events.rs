@@ -53,7 +53,9 @@ impl EventSender {
 
     pub fn report_proposal(&self, record: &SignedRecord, ballot: Ballot, vote: Option<&SignedVote>) {
         // The records of a batch reach the sites in one announcement.
-        if matches!(record.kind, RecordKind::Write { .. } | RecordKind::ParentIntent(_)) && !record.signature.has_proof() {
+        if matches!(record.kind, RecordKind::Write { .. } | RecordKind::ParentIntent(_))
+            && !record.signature.has_proof()
+        {
             let write = ProposedWrite { record: record.clone(), ballot, vote: vote.cloned() };
             _ = self.0.send(CommitEvent::Proposed(Arc::new(write)));
         }

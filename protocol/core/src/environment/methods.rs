@@ -112,6 +112,8 @@ declare_methods! {
     406 QUERY_CLOSURES: Members,
     407 REPORT_SUSPECT: Servers,
     408 REQUEST_LEASE_OFFER: Writers,
+    430 HINT_HEADS: Servers,
+    431 FETCH_HINTED_HEADS: Servers,
     450 UPDATE_PROPOSAL: WritersAndServers,
     451 AWAIT_PROPOSAL: Members,
 

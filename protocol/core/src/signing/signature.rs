@@ -67,7 +67,8 @@ impl Signature {
         let mut levels = Vec::new();
         while nodes.len() > 1 {
             nodes.resize(nodes.len().next_multiple_of(2), Node::default());
-            let hash_pair = |(index, pair): (_, &[Node])| hash_node(&salt, levels.len() + 1, index, pair.as_flattened());
+            let hash_pair =
+                |(index, pair): (_, &[Node])| hash_node(&salt, levels.len() + 1, index, pair.as_flattened());
             let parents = nodes.chunks(2).enumerate().map(hash_pair).collect();
             levels.push(std::mem::replace(&mut nodes, parents));
         }
@@ -147,7 +148,8 @@ mod tests {
     fn signature_of_batch_verifies_only_its_digest_and_each_root_is_verified_once() {
         let (signer, other_key) = (create_identity(1), create_identity(3).get_public_key());
         for count in 1..=MAX_BATCH_LENGTH {
-            let (signatures, verifier, key) = (sign_digests(&signer, count), create_identity(2), signer.get_public_key());
+            let (signatures, verifier, key) =
+                (sign_digests(&signer, count), create_identity(2), signer.get_public_key());
             for (index, signature) in signatures.iter().enumerate() {
                 assert_eq!(decode_request(&encode(signature)), Ok(*signature));
                 assert_eq!(signature.has_proof(), count > 1);

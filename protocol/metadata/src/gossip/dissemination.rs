@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use meshdrive_core::certificate::CertifiedRecord;
+use meshdrive_core::codec::encode;
 use meshdrive_core::ids::{PeerId, Slot};
 use meshdrive_core::liveness::Liveness;
 use meshdrive_core::record::LogId;
@@ -15,6 +16,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc};
 
 use crate::gossip::context::Context;
+use crate::gossip::head_hints::{SiteBudgets, send_hints};
 use crate::gossip::hedging::HedgeTiming;
 use crate::gossip::messages::{Announce, ByteBudget, Forwarding};
 
@@ -33,6 +35,7 @@ const LATE_BROADCAST_INTERVAL: Duration = Duration::from_secs(1);
 pub(crate) struct Disseminator {
     context: Arc<Context>,
     queue: mpsc::Sender<Arc<CertifiedRecord>>,
+    site_budgets: SiteBudgets,
     /// New heads of this server that came neither from an announcement nor from a pull.
     unannounced_slots: Mutex<BTreeMap<LogId, Slot>>,
 }
@@ -41,8 +44,12 @@ impl Disseminator {
     /// Returns the queue of the records to announce.
     pub fn start(context: &Arc<Context>, is_server: bool) -> mpsc::Sender<Arc<CertifiedRecord>> {
         let (queue, receiver) = mpsc::channel(MAX_QUEUED_RECORDS);
-        let disseminator =
-            Arc::new(Self { context: context.clone(), queue: queue.clone(), unannounced_slots: Mutex::default() });
+        let disseminator = Arc::new(Self {
+            context: context.clone(),
+            queue: queue.clone(),
+            site_budgets: SiteBudgets::new(),
+            unannounced_slots: Mutex::default(),
+        });
         context.environment.spawn(disseminator.clone().publish_records(receiver));
         if !is_server {
             return queue;
@@ -107,10 +114,17 @@ impl Disseminator {
         metrics.broadcast_records.inc_by(records.len() as u64);
         let (mut direct_servers, mut forwarding_servers) = (Vec::new(), Vec::new());
         let topology = liveness.get_topology();
+        let (byte_count, writer) =
+            (encode(&records).len(), records.first().map_or(environment.peer_id, |it| it.writer));
         for servers in topology.iterate_server_groups() {
             let is_recipient = |server: &PeerId| *server != environment.peer_id && liveness.is_live(*server);
             let recipients: Vec<PeerId> = servers.iter().copied().filter(is_recipient).collect();
-            if servers.contains(&environment.peer_id) || recipients.len() <= MAX_DIRECT_COPIES {
+            if !self.site_budgets.admit_records(&self.context, servers, writer, byte_count) {
+                let records = send_hints(&self.context, &recipients, &records);
+                if !records.is_empty() {
+                    environment.notify(recipients, &Announce { records, forwarding: Forwarding::None });
+                }
+            } else if servers.contains(&environment.peer_id) || recipients.len() <= MAX_DIRECT_COPIES {
                 direct_servers.extend(recipients);
             } else {
                 forwarding_servers.extend_from_slice(&recipients[..FORWARDED_COPIES]);

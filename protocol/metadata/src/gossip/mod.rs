@@ -11,6 +11,7 @@ mod dissemination;
 mod drive_queries;
 mod floors;
 mod founding;
+mod head_hints;
 mod hedging;
 mod horizon;
 mod laptop;

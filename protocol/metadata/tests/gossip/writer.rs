@@ -77,8 +77,17 @@ impl FilePair {
 }
 
 impl Cluster {
-    /// Commits the draft that `build_draft` makes of the next version as a file, and returns the record's version.
     fn commit_draft(
+        &self,
+        writer: PeerId,
+        file_key: FileKey,
+        build_draft: impl Fn(Entry, Vec<Signature>) -> Draft + Sync,
+    ) -> Version {
+        self.block_on(self.run_commit(writer, file_key, build_draft))
+    }
+
+    /// Commits the draft that `build_draft` makes of the next version as a file, and returns the record's version.
+    async fn run_commit(
         &self,
         writer: PeerId,
         file_key: FileKey,
@@ -92,7 +101,15 @@ impl Cluster {
             let (entry, receipts) = build_file(file_key, writer, request_id, context);
             Ok::<_, Infallible>(build_draft(entry, receipts))
         });
-        self.block_on(commit).unwrap().record.get_version()
+        commit.await.unwrap().record.get_version()
+    }
+
+    /// Saves all of `file_keys` at once.
+    pub fn write_files(&self, file_keys: &[FileKey]) {
+        let build_draft = |entry, receipts| Draft::Write { entries: vec![entry], receipts };
+        self.block_on(futures::future::join_all(
+            file_keys.iter().map(|&key| self.run_commit(WRITER, key, build_draft)),
+        ));
     }
 
     pub fn write_file_from(&self, writer: PeerId, file_key: FileKey) -> Version {

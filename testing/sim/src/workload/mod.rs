@@ -93,6 +93,7 @@ impl Client {
             Operation::Watch => return self.watch_events().await,
             Operation::WatchPrefix => return self.watch_prefix().await,
             Operation::SaveLargeFileSet => return self.save_large_file_set().await,
+            Operation::SaveBatch => return self.save_batch(paths).await,
             Operation::RenameRepeatedly => return self.rename_repeatedly().await,
         };
         let _ = self.submit_write(write).await;
@@ -104,6 +105,24 @@ impl Client {
         let authors = (0..world.generate_range(2..=6))
             .map(|_| Self { peer: world.generate_choice(client_peers), ..self.clone() });
         join_all(authors.map(async |author| author.submit_write(Write::Append(Target::new(path))).await)).await;
+    }
+
+    /// Saves many files at once, and last `paths`, which other operations use too. A rival takes some of the same slots.
+    async fn save_batch(&self, paths: &[&str]) {
+        let Cluster { world, client_peers, .. } = &*self.cluster;
+        let (rival, directory) = (
+            Self { peer: world.generate_choice(client_peers), ..self.clone() },
+            world.generate_choice(&["", "d/", "e/"]),
+        );
+        let new_paths = (0..world.generate_range(16..=24)).map(|index| format!("{directory}batch-{index}"));
+        let paths = Vec::from_iter(new_paths.chain(paths.iter().map(ToString::to_string)));
+        let rival_paths = paths.iter().rev().filter(|_| world.generate_bool(0.1));
+        let saves = paths.iter().map(|path| (self, path)).chain(rival_paths.map(|path| (&rival, path)));
+        let saves = saves.map(|(client, path)| match world.generate_bool(0.5) {
+            true => client.submit_write(Write::Append(Target::new(path))),
+            false => client.submit_write(Write::Replace(Target::new(path))),
+        });
+        join_all(Vec::from_iter(saves)).await;
     }
 
     /// Pins the whole drive or, less often, removes that pin.

@@ -51,7 +51,11 @@ impl ReplicaBatches {
     }
 }
 
-async fn sync_replicas(store: &ChunkStore, database: &dyn Database, ids: &[ObjectId]) -> Result<Vec<ObjectId>, StorageError> {
+async fn sync_replicas(
+    store: &ChunkStore,
+    database: &dyn Database,
+    ids: &[ObjectId],
+) -> Result<Vec<ObjectId>, StorageError> {
     Ok(try_join(store.retain(Retention::Replica, ids), database.sync()).await?.0)
 }
 
@@ -81,7 +85,8 @@ impl BlockService {
             return Ok(sync_replicas(&self.store, &*environment.database, ids).await?.is_empty());
         }
         let (store, database) = (self.store.clone(), environment.database.clone());
-        let sync_batch = move |items: Vec<Vec<_>>| async move { sync_replicas(&store, &*database, &items.concat()).await };
+        let sync_batch =
+            move |items: Vec<Vec<_>>| async move { sync_replicas(&store, &*database, &items.concat()).await };
         let missing_ids = batches.window.join_batch(environment, ids.to_vec(), MAX_DELAY, sync_batch).await?;
         Ok(!ids.iter().any(|id| missing_ids.contains(id)))
     }

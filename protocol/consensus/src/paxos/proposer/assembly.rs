@@ -55,7 +55,8 @@ impl Proposer {
     /// Returns the record of the highest ballot in `votes`, if that ballot's votes are a valid certificate.
     fn assemble_certificate(&self, votes: &[(Vote, SignedVote)]) -> Option<Arc<CertifiedRecord>> {
         let (highest @ Vote { ballot, proposal }, _) = votes.iter().max_by_key(|(vote, _)| vote.ballot)?;
-        let votes = votes.iter().filter(|(vote, _)| vote.is_same_as(highest)).map(|(_, signed)| signed.clone()).collect();
+        let votes =
+            votes.iter().filter(|(vote, _)| vote.is_same_as(highest)).map(|(_, signed)| signed.clone()).collect();
         let record = CertifiedRecord { signed: proposal.record.clone(), ballot: *ballot, votes };
         let roster = self.roster.get_roster();
         let set = roster.get_acceptor_set(roster.get_log_shard(record.log), ballot.generation)?;

@@ -252,7 +252,12 @@ impl Proposer {
         stream::select(run_round.into_stream().filter_map(async |()| None), receiver).boxed()
     }
 
-    async fn request_fast_vote(&self, group: &Group, acceptor: PeerId, request: &FastAccept) -> Result<Answer<LogView>, Rejection> {
+    async fn request_fast_vote(
+        &self,
+        group: &Group,
+        acceptor: PeerId,
+        request: &FastAccept,
+    ) -> Result<Answer<LogView>, Rejection> {
         let mut answer = self.client.call_acceptor(group, acceptor, request.clone()).await?;
         answer.value.restore_vote(group.generation, &request.proposal);
         Ok(answer)

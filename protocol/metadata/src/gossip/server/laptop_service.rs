@@ -17,6 +17,7 @@ use meshdrive_core::volumes::Scope;
 use super::quorum_sync::{QuorumSync, Round, SYNC_TIMEOUT};
 use super::session::{SESSION_TIMEOUT, Session};
 use crate::gossip::context::Context;
+use crate::gossip::head_hints::HeadHints;
 use crate::gossip::messages::{
     ByteBudget, Change, Coverage, FilesReply, HeadQuery, LookUpFiles, MAX_LOOKUP_LENGTH, MAX_PAGE_LENGTH,
     POLL_HOLD_TIME, Poll, PollReply, QueryHeads, QueryReply, RequestLeaseOffer, SessionCursor, SessionId,
@@ -38,12 +39,13 @@ struct State {
 pub(crate) struct LaptopService {
     context: Arc<Context>,
     sync: Arc<QuorumSync>,
+    hints: Arc<HeadHints>,
     state: DiskMutex<State>,
 }
 
 impl LaptopService {
-    pub fn start(context: Arc<Context>, sync: Arc<QuorumSync>) -> Arc<Self> {
-        let service = Arc::new(Self { context, sync, state: DiskMutex::default() });
+    pub fn start(context: Arc<Context>, sync: Arc<QuorumSync>, hints: Arc<HeadHints>) -> Arc<Self> {
+        let service = Arc::new(Self { context, sync, hints, state: DiskMutex::default() });
         let environment = &service.context.environment;
         environment.serve(&service, Self::look_up_files);
         environment.serve(&service, Self::query_heads);
@@ -83,6 +85,11 @@ impl LaptopService {
                 session.last_request_time + SESSION_TIMEOUT > now
             });
         }
+    }
+
+    /// Returns the trees that any laptop watches.
+    pub fn list_watched_trees(&self) -> BTreeSet<DirectoryId> {
+        self.state.lock().sessions.values().flat_map(|session| &session.watched_trees).copied().collect()
     }
 
     /// Queues `change` for each laptop that subscribes to the file or watches a tree that holds it.
@@ -126,6 +133,9 @@ impl LaptopService {
         laptop: PeerId,
         request: LookUpFiles,
     ) -> (FilesReply, Voucher, RosterVersion) {
+        let file_keys =
+            Vec::from_iter(request.known_slots.iter().take(MAX_LOOKUP_LENGTH).map(|&(file_key, _)| file_key));
+        self.hints.refresh_files(file_keys.into_iter()).await;
         let checkpoint = self.context.horizon.get_synced_checkpoint();
         let (reply, voucher) = self.context.heads.vouch_for(|| self.read_files(laptop, request));
         (reply, voucher, checkpoint)
@@ -165,8 +175,11 @@ impl LaptopService {
         let Context { heads, consensus, .. } = &*self.context;
         let required_round = self.access_session(laptop, request.boot_id, |_, round| round);
         let shards = match request.query {
-            HeadQuery::Page { directory, .. } => vec![self.context.get_shard(directory)],
             HeadQuery::DirectoryLogs(directory) => self.context.list_scope_shards(self.context.get_scope(directory)),
+            HeadQuery::Page { directory, .. } => {
+                self.hints.refresh_directory(directory).await;
+                vec![self.context.get_shard(directory)]
+            }
         };
         let coverage = if !request.is_latest {
             self.sync.get_joint_coverage(&shards, required_round)

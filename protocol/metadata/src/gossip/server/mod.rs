@@ -17,6 +17,7 @@ pub(crate) use self::quorum_sync::{FIRST_ROUND, QuorumSync};
 use crate::gossip::ReadError;
 use crate::gossip::change_feed::ChangeFeed;
 use crate::gossip::context::Context;
+use crate::gossip::head_hints::HeadHints;
 use crate::gossip::messages::{Change, Coverage, PartRange};
 use crate::gossip::policy::Read;
 use crate::gossip::source::{CoveredPage, HeadSource};
@@ -26,16 +27,20 @@ pub(crate) struct ServerSource {
     context: Arc<Context>,
     feed: Arc<ChangeFeed>,
     sync: Arc<QuorumSync>,
+    hints: Arc<HeadHints>,
     laptop_service: Arc<LaptopService>,
 }
 
 impl ServerSource {
     pub fn start(context: Arc<Context>, feed: Arc<ChangeFeed>) -> Arc<Self> {
         let sync = QuorumSync::start(context.clone(), feed.clone());
-        let laptop_service = LaptopService::start(context.clone(), sync.clone());
+        let hints = HeadHints::new(context.clone());
+        let laptop_service = LaptopService::start(context.clone(), sync.clone(), hints.clone());
+        let (own_feed, laptops) = (feed.clone(), laptop_service.clone());
+        hints.start(move || &own_feed.list_watched_trees() | &laptops.list_watched_trees());
         context.serve_outcomes();
         anti_entropy::start_anti_entropy(&context);
-        Arc::new(Self { context, feed, sync, laptop_service })
+        Arc::new(Self { context, feed, sync, hints, laptop_service })
     }
 
     /// Waits until the coverage of `shards` satisfies `read`.
@@ -75,6 +80,9 @@ impl HeadSource for ServerSource {
     async fn refresh_files(&self, file_keys: &[FileKey], read: Read) -> Result<(), ReadError> {
         let shards: Vec<ShardId> =
             file_keys.iter().map(|file_key| self.context.get_shard(file_key.directory)).collect();
+        if !read.is_offline() {
+            self.hints.refresh_files(file_keys.iter().copied()).await;
+        }
         self.wait_for_shards(&shards, read).await.map(drop)
     }
 
@@ -85,6 +93,9 @@ impl HeadSource for ServerSource {
         _: usize,
         read: Read,
     ) -> Result<CoveredPage, ReadError> {
+        if !read.is_offline() {
+            self.hints.refresh_directory(directory).await;
+        }
         let coverage = self.refresh_shards(&[self.context.get_shard(directory)], read).await?;
         Ok(CoveredPage { coverage, end: None })
     }
@@ -110,6 +121,7 @@ impl HeadSource for ServerSource {
     fn record_quorum_access(&self, _: FileKey) {}
 
     fn handle_change(&self, file_key: FileKey, change: &Change) {
+        self.hints.handle_head(file_key, change.head.slot);
         self.laptop_service.push_change(file_key, change);
         self.feed.widen_watchers(change);
         // Before the sync, a change may be older than what this peer has shown: its disk may have been empty.
