@@ -29,6 +29,8 @@ const MAX_DIRECT_COPIES: usize = 4;
 const FORWARDED_COPIES: usize = 3;
 const RELAY_TIMING: HedgeTiming =
     HedgeTiming { service_time: Duration::from_millis(10), timeout: Duration::from_secs(5) };
+/// Added for each further record. The relay is busy with the same import, and a second one would broadcast it all again.
+const RELAY_TIME_PER_RECORD: Duration = Duration::from_millis(5);
 /// An acceptor announces a record itself after 1 to 2 of these intervals without the proposer's announcement.
 const LATE_BROADCAST_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -106,7 +108,8 @@ impl Disseminator {
         relays
             .sort_by_cached_key(|relay| (!liveness.is_live(*relay), !topology.well_connected_servers.contains(relay)));
         announcement.forwarding = Forwarding::AllSites;
-        hedger.call_any(relays, &announcement, RELAY_TIMING, |()| true).await;
+        let service_time = RELAY_TIMING.service_time + RELAY_TIME_PER_RECORD * (announcement.records.len() as u32 - 1);
+        hedger.call_any(relays, &announcement, HedgeTiming { service_time, ..RELAY_TIMING }, |()| true).await;
     }
 
     fn broadcast_records(&self, records: Vec<Arc<CertifiedRecord>>) {

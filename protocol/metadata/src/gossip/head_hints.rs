@@ -91,8 +91,14 @@ pub(crate) fn send_hints(
     records: &[Arc<CertifiedRecord>],
 ) -> Vec<Arc<CertifiedRecord>> {
     let (mut hints, mut other_records) = (HintHeads::default(), Vec::new());
+    let roster = context.roster.get_roster();
+    // An acceptor keeps its vote until it has the head.
+    let has_acceptor = |key: &FileKey| {
+        let shard = roster.get_shard(roster.get_directory_shard(key.directory));
+        shard.is_some_and(|shard| shard.get_acceptor_set().acceptors.iter().any(|peer| servers.contains(peer)))
+    };
     for record in records {
-        match get_hintable_key(record) {
+        match get_hintable_key(record).filter(|key| !has_acceptor(key)) {
             Some(key) => hints.0.entry(key.directory).or_default().push((key.name_hash, record.slot)),
             None => other_records.push(record.clone()),
         }

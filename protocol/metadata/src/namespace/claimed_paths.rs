@@ -111,7 +111,7 @@ impl Namespace {
 
     /// Resolves the directories above `path` without a quorum, if the first log that a write there extends may claim them.
     pub(crate) async fn claim_path(&self, path: &DrivePath, timeout: Duration) -> Option<ConfirmedPath> {
-        self.prefetch_path(path, timeout);
+        self.prefetch_write_path(path, timeout);
         let policy = ReadPolicy::new(Consistency::Offline, timeout / PREDICTION_TIMEOUT_DIVISOR);
         let (parent, _) = path.split_last()?;
         let components = self.walk_path(&parent, policy, Default::default()).await.ok()?;

@@ -9,6 +9,7 @@ use meshdrive_core::signing::{BatchSigner, MAX_BATCH_LENGTH};
 
 use super::*;
 use crate::observer::FAST_ACCEPT;
+use crate::workload::{Target, Write};
 
 const FILE_COUNT: usize = MAX_BATCH_LENGTH;
 
@@ -41,7 +42,7 @@ fn concurrent_saves_need_few_signature_checks() {
     let simulation = Simulation::new(1);
     let cluster = start_cluster(&simulation);
     assert!(simulation.block_on(begin_saves(&cluster, FILE_COUNT)).iter().all(Result::is_ok));
-    simulation.run_for(SHORT_TIMEOUT);
+    simulation.run_for(DEFAULT_TIMEOUT);
     let heads = list_heads(&cluster, SERVER);
     assert_eq!(heads.len(), FILE_COUNT);
     assert!(heads.iter().all(|head| head.ballot.is_fast()));

@@ -114,7 +114,7 @@ impl Client {
             Self { peer: world.generate_choice(client_peers), ..self.clone() },
             world.generate_choice(&["", "d/", "e/"]),
         );
-        let new_paths = (0..world.generate_range(16..=24)).map(|index| format!("{directory}batch-{index}"));
+        let new_paths = (0..world.generate_range(20..=32)).map(|index| format!("{directory}batch-{index}"));
         let paths = Vec::from_iter(new_paths.chain(paths.iter().map(ToString::to_string)));
         let rival_paths = paths.iter().rev().filter(|_| world.generate_bool(0.1));
         let saves = paths.iter().map(|path| (self, path)).chain(rival_paths.map(|path| (&rival, path)));

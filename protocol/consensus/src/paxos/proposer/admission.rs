@@ -82,13 +82,14 @@ impl SaveWindow {
     pub(super) async fn admit_save(
         &self,
         environment: &Environment,
+        save_count: usize,
         timeout: Duration,
     ) -> Result<SavePermit<'_>, AdmissionError> {
         if let Ok(permit) = self.permits.try_acquire() {
             permit.forget();
             return Ok(SavePermit(self));
         }
-        self.backlog.lock().record_arrival(environment.get_time());
+        self.backlog.lock().record_arrival(environment.get_time(), save_count);
         scopeguard::defer!(self.backlog.lock().length -= 1);
         let (mut progress_count, mut deadline) =
             (self.backlog.lock().count_progress(), environment.get_time() + timeout);

@@ -1,7 +1,8 @@
 //! Tells an overload from a burst, by how the queue of saves that wait for admission changes.
 //!
 //! A burst, or a client with a fixed number of saves in progress, fills the queue once, and every save succeeds in turn.
-//! Under overload the queue keeps growing, so the excess can only be refused, and waiting makes the other saves slow.
+//! The queue also grows while the window shrinks, but the number of saves in progress then does not.
+//! Under overload both keep growing, so the excess can only be refused, and waiting makes the other saves slow.
 
 use std::time::Duration;
 
@@ -29,6 +30,8 @@ pub(super) struct Backlog {
     pub release_count: u64,
     /// The time, `length` and `success_count` at the start of the current period.
     period_start: (MonotonicTime, usize, u64),
+    /// The most saves in progress at the start of a period, since the last refusal or pause.
+    peak_save_count: usize,
     growth_period_count: u32,
     overload_end: MonotonicTime,
     report_end: MonotonicTime,
@@ -42,11 +45,15 @@ impl Backlog {
         self.success_count + self.release_count
     }
 
-    /// Adds a save to the queue.
-    pub fn record_arrival(&mut self, now: MonotonicTime) {
+    /// Adds a save to the queue. This peer has `save_count` in progress, admitted or not.
+    pub fn record_arrival(&mut self, now: MonotonicTime, save_count: usize) {
         let (start_time, start_length, start_success_count) = self.period_start;
         if now >= start_time + PERIOD {
-            let is_growing = self.length > start_length.min(FULL_LENGTH) && self.success_count > start_success_count;
+            let peak_count = if now < start_time + OVERLOAD_LIFETIME { self.peak_save_count } else { 0 };
+            let is_growing = self.length > start_length.min(FULL_LENGTH)
+                && save_count > peak_count.min(FULL_LENGTH)
+                && self.success_count > start_success_count;
+            self.peak_save_count = peak_count.max(save_count);
             self.growth_period_count = if is_growing { self.growth_period_count + 1 } else { 0 };
             self.period_start = (now, self.length, self.success_count);
             if self.growth_period_count >= GROWTH_PERIOD_COUNT && self.length >= MIN_OVERLOAD_LENGTH {
@@ -60,6 +67,7 @@ impl Backlog {
     pub fn decide_refusal(&mut self, now: MonotonicTime) -> bool {
         let is_overloaded = now < self.overload_end;
         if is_overloaded {
+            self.peak_save_count = 0;
             self.refusal_count = self.count_recent_refusals(now) + 1;
             (self.overload_end, self.report_end) = (now + OVERLOAD_LIFETIME, now + REPORT_LIFETIME);
             if self.refusal_count.is_power_of_two() {

@@ -64,8 +64,14 @@ pub struct SaveAdmission<'a> {
 impl Proposer {
     /// Waits, in order of arrival, until the servers have capacity for another small save of this peer to `shard`.
     ///
+    /// `save_count` is the number of this peer's saves in progress, in any stage.
     /// `timeout` is the longest wait during which no other save succeeds, or `shard` is silent.
-    pub async fn admit_save(&self, shard: ShardId, timeout: Duration) -> Result<SaveAdmission<'_>, AdmissionError> {
+    pub async fn admit_save(
+        &self,
+        shard: ShardId,
+        save_count: usize,
+        timeout: Duration,
+    ) -> Result<SaveAdmission<'_>, AdmissionError> {
         let (environment, mut silence_deadline) = (&self.environment, None);
         let permit = loop {
             let now = environment.get_time();
@@ -76,7 +82,7 @@ impl Proposer {
                 }
                 Some(_) => environment.sleep(POLL_INTERVAL).await,
                 None => {
-                    let admission = pin!(self.save_window.admit_save(environment, timeout));
+                    let admission = pin!(self.save_window.admit_save(environment, save_count, timeout));
                     if let Either::Left((permit, _)) = select(admission, pin!(self.wait_for_silence(shard))).await {
                         break Some(permit?);
                     }

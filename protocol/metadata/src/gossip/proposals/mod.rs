@@ -44,7 +44,7 @@ enum Stage {
     /// From the proposer to its own site's assembler, which sends it to the others.
     Submitted,
     Proposed,
-    Voted(SignedVote),
+    Voted(Box<SignedVote>),
 }
 
 /// Reports the progress of a commit to an assembler.
@@ -150,7 +150,7 @@ impl ProposalExchange {
     pub fn publish_update(&self, &ProposedWrite { ref record, ballot, ref vote }: &ProposedWrite) -> Option<()> {
         let servers = self.choose_servers(record.get_file_key()?).filter(|_| is_short(record))?;
         let (stage, recipients) = match vote {
-            Some(vote) => (Stage::Voted(vote.clone()), servers.assemblers),
+            Some(vote) => (Stage::Voted(Box::new(vote.clone())), servers.assemblers),
             None => (Stage::Submitted, vec![self.find_home_assembler(&servers)?]),
         };
         self.context.environment.notify(recipients, &ProposalUpdate { record: record.clone(), ballot, stage });
@@ -177,7 +177,7 @@ impl ProposalExchange {
             Stage::Voted(vote) => {
                 // These checks bound the size of the table. The certificate is verified as a whole.
                 acceptor_set.find_index(vote.acceptor)?;
-                Some((vote.incarnations.len() == acceptor_set.acceptors.len()).then_some(vote)?)
+                Some((vote.incarnations.len() == acceptor_set.acceptors.len()).then_some(*vote)?)
             }
         };
         let has_quorum = |proposal: &&CertifiedRecord| {

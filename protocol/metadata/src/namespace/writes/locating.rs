@@ -135,7 +135,7 @@ impl Namespace {
         primary: Option<&PendingWrite<'_>>,
     ) -> DriveResult<PendingWrite<'_>> {
         self.check_write(path, options.timeout).await?;
-        self.prefetch_path(path, options.timeout);
+        self.prefetch_write_path(path, options.timeout);
         let mut deadline = None;
         loop {
             let confirmed = self.confirm_path(path, options.timeout).await?;

@@ -1,3 +1,5 @@
+use std::sync::Arc;
+
 use futures::FutureExt;
 use futures::future::join_all;
 use meshdrive_core::ids::PeerId;
@@ -18,10 +20,12 @@ fn run_saves(
     let simulation = Simulation::new(1);
     let environment = &simulation.start_peer(PeerId(0));
     let (window, busy_until) = (&SaveWindow::default(), &Mutex::new(Duration::ZERO));
+    let save_counter = &Arc::new(());
     let run_save = async |index| {
         environment.sleep(interval * index).await;
         let arrival_time = environment.get_time();
-        let _permit = window.admit_save(environment, TIMEOUT).await?;
+        let save = save_counter.clone();
+        let _permit = window.admit_save(environment, Arc::strong_count(&save), TIMEOUT).await?;
         let now = environment.get_time();
         let end_time = now.max(*busy_until.lock()) + service_time;
         *busy_until.lock() = end_time;
@@ -70,6 +74,27 @@ fn burst_that_takes_many_timeouts_is_not_refused() {
     let (results, refusal_count) = run_saves(500, Duration::from_millis(1), Duration::from_millis(100));
     assert!(results.iter().all(Result::is_ok) && results[499].unwrap() > 4 * TIMEOUT);
     assert_eq!(refusal_count, 0);
+}
+
+#[test]
+fn client_with_fixed_number_of_saves_is_not_refused_while_the_window_shrinks() {
+    const JOB_COUNT: usize = 512;
+    let simulation = Simulation::new(1);
+    let (environment, window) = (&simulation.start_peer(PeerId(0)), &SaveWindow::default());
+    // The window grows for 5 s, and then shrinks for several seconds.
+    let run_job = async |index: usize| {
+        environment.sleep(Duration::from_millis(index as u64)).await;
+        while environment.get_time() < Duration::from_secs(15) {
+            let _permit = window.admit_save(environment, JOB_COUNT, TIMEOUT).await?;
+            let is_slow = environment.get_time() > Duration::from_secs(5);
+            let duration = if is_slow { 8 * TARGET_QUEUEING_DELAY } else { ROUND_TRIP };
+            environment.sleep(environment.generate_jitter(duration)).await;
+            window.add_sample(duration);
+            window.record_success();
+        }
+        Ok::<_, AdmissionError>(())
+    };
+    assert_eq!(simulation.block_on(join_all((0..JOB_COUNT).map(run_job))), [Ok(()); JOB_COUNT]);
 }
 
 #[test]
