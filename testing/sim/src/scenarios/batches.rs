@@ -76,9 +76,11 @@ fn each_record_of_batch_is_recovered_by_itself_after_its_writer_crashes() {
         None if message.method == FAST_ACCEPT => Verdict::Drop,
         _ => Verdict::Deliver,
     });
-    let _saves = begin_saves(&cluster, FILE_COUNT);
+    let saves = begin_saves(&cluster, FILE_COUNT);
     simulation.run_for(Duration::from_millis(150));
     cluster.stop_peer(LAPTOP, World::crash_peer);
+    // The clients would repeat their calls on another peer.
+    drop(saves);
     simulation.clear_message_filter();
     simulation.run_for(DEFAULT_TIMEOUT * 3);
 
