@@ -28,8 +28,8 @@ struct ThreadLimits {
     blocking: usize,
 }
 
-/// Two workers overlap the HTTP and QUIC halves of a transfer. Each further thread costs memory on an idle laptop.
-const LAPTOP_THREADS: ThreadLimits = ThreadLimits { workers: 2, blocking: 32 };
+/// One laptop does all the work of an import that several servers share. Each worker adds about 0.4 MB to an idle one.
+const LAPTOP_THREADS: ThreadLimits = ThreadLimits { workers: 6, blocking: 32 };
 const SERVER_THREADS: ThreadLimits = ThreadLimits { workers: 4, blocking: 64 };
 /// Memory that is used again after a release costs page faults, which are negligible at this interval.
 const MEMORY_RELEASE_INTERVAL: Duration = Duration::from_secs(3);
@@ -44,7 +44,7 @@ static PROGRAM_PATH: LazyLock<io::Result<PathBuf>> = LazyLock::new(std::env::cur
 
 #[derive(Args)]
 pub struct ServeArguments {
-    /// Worker threads [default: 4 on a server and 2 on a laptop, but at most one for each core]
+    /// Worker threads [default: 4 on a server and 6 on a laptop, but at most one for each core]
     #[arg(long, value_name = "N", env = "MESHDRIVE_THREADS", value_parser = clap::value_parser!(u8).range(1..))]
     threads: Option<u8>,
     /// Stop at the end of standard input. `cluster up` uses this, so that its peers stop even if it is killed.
