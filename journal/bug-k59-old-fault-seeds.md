@@ -45,4 +45,5 @@ asked 5 acceptors for each directory of its path, every second.
 | One request a second for each peer and shard | Not built. The calls were spread over so many shards that it would save little. |
 | 4 requests a second to each acceptor, for all shards that it has refused | Chosen. The first answer for one of them unblocks all. |
 
-**Open.** The run has not been repeated with that limit, and seed 56 not at all. Neither has had a run of a release build on 6 cores of its own.
+**Open.** With that limit, a release build of e0b1d7a ran seeds 34 and 56 three times each, with 100 s of load on 6 cores of their own. The two fleets used 10.3 of their 12 cores.
+My timeout of 280 s ended every run before its verdict; seed 56 was in its final audit then.
