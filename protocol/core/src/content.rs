@@ -8,7 +8,7 @@ use async_trait::async_trait;
 use serde::{Deserialize, Serialize};
 
 use crate::codec::hash_value;
-use crate::ids::{BootId, DriveId, FileKey, ObjectId, PeerId};
+use crate::ids::{BootId, DriveId, FileKey, ObjectId, PeerId, Signature};
 
 /// Copies besides the writer's that a save needs, so that any 2 crashes lose nothing.
 pub const REPLICA_COUNT: usize = 3;
@@ -161,6 +161,12 @@ pub trait ContentHolder: Send + Sync {
         writer: PeerId,
         source: ContentSource,
     ) -> Result<(), HoldError>;
+
+    /// Asks the holders of `content`, to which `writer` is still sending it, for their receipts. Returns them in order,
+    /// or `None` unless each gives exactly the receipt that `content` names.
+    async fn fetch_receipts(&self, _file_key: FileKey, _content: &Content, _writer: PeerId) -> Option<Vec<Signature>> {
+        None
+    }
 }
 
 /// The [`ContentHolder`] of a peer that stores no content.

@@ -17,6 +17,7 @@ mod lease_endings;
 mod leases;
 mod listings;
 mod lost_content;
+mod medium_files;
 mod moved_directories;
 mod namespace;
 mod orphans;

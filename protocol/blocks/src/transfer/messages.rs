@@ -41,6 +41,7 @@ macro_rules! define_request {
 
 define_request!(PingRequest, PING, PingReply, |_| Priority::Control);
 define_request!(ReceiptRequest, REQUEST_RECEIPT, ReceiptReply, |_| Priority::Interactive);
+define_request!(AwaitReceiptRequest, AWAIT_RECEIPT, ReceiptReply, |_| Priority::Control);
 define_request!(FragmentRequest, SEND_FRAGMENT, (), |request| request.priority);
 define_request!(RenewUploadRequest, RENEW_UPLOAD, (), |_| Priority::Control);
 define_request!(StoreDeltaRequest, STORE_DELTA, (), |_| Priority::Interactive);
@@ -90,7 +91,18 @@ pub struct StoreRequest {
     pub chain: Vec<PeerId>,
     /// `Some` if `bytes` are only a fragment of the object.
     pub position: Option<FragmentPosition>,
+    pub push: Option<StreamPush>,
+    /// Whether the last holder at the writer's site sends each other site its own copy, which saves the last one a hop.
+    pub is_split: bool,
     pub bytes: Bytes,
+}
+
+/// Has holders push a streamed object to the sites that read large files in its directory.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct StreamPush {
+    pub file_key: FileKey,
+    /// The object's whole replication chain.
+    pub holders: Vec<PeerId>,
 }
 
 impl Request for StoreRequest {
@@ -150,10 +162,22 @@ pub struct ReceiptRequest {
     pub sources: Placement,
     /// The export that brings the new objects, if they are not in `objects`.
     pub awaited: Option<AwaitedExport>,
+    /// The objects that are still on their way along replication chains. The receiver waits for them.
+    pub streamed_ids: Vec<ObjectId>,
     /// Where the receiver pushes the new objects.
     pub push: Option<PushPlan>,
     /// The new objects of a small save.
     pub objects: Vec<Bytes>,
+}
+
+/// Asks a holder for the receipt that it gives to `writer`, whose [`ReceiptRequest`] may arrive later.
+#[derive(Serialize, Deserialize)]
+pub struct AwaitReceiptRequest {
+    pub file_key: FileKey,
+    pub root: TreeRoot,
+    pub stripes: StripeSet,
+    pub sources: Placement,
+    pub writer: PeerId,
 }
 
 /// An export whose fragments are on their way.
@@ -329,7 +353,8 @@ pub struct PushPlan {
     pub edges: Vec<PushEdge>,
 }
 
-/// Asks the receiver to push the small saves in `directory` on to the sender's slow site.
+/// Asks the receiver to push saves in `directory` on to the sender's site: small ones to a slow site, and streamed ones to
+/// a well-connected site.
 #[derive(Serialize, Deserialize)]
 pub struct SubscriptionRequest {
     pub directory: DirectoryId,

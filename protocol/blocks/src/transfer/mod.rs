@@ -128,6 +128,7 @@ impl BlockService {
         environment.serve(&block_service, Self::handle_store);
         environment.serve(&block_service, Self::handle_renewal);
         environment.serve(&block_service, Self::handle_receipt);
+        environment.serve(&block_service, Self::handle_await_receipt);
         environment.serve(&block_service, Self::handle_fragment);
         environment.serve(&block_service, Self::handle_store_delta);
         environment.serve(&block_service, Self::handle_list_delta);

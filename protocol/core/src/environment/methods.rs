@@ -133,6 +133,7 @@ declare_methods! {
     615 FETCH_RECENT_TREE: Members,
     620 SEND_FRAGMENT: WritersAndServers,
     621 RENEW_UPLOAD: WritersAndServers,
+    622 AWAIT_RECEIPT: Servers,
     630 STORE_DELTA: Writers,
     631 LIST_DELTA: Servers,
     660 LIST_MISSING_OBJECTS: Servers,

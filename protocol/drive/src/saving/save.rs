@@ -25,12 +25,24 @@ use crate::saving::{CONTENTION_PERIOD, FileSaver, declare_body};
 const EARLY_CHECK_BYTES: u64 = 4 << 20;
 /// An upload of up to this length takes only a few round trips on a fast link. So does a patch to a file of any length.
 const MAX_SHORT_UPLOAD_BYTES: u64 = 16 << 20;
+/// A longer upload is short too if it takes the uplink at most this time. Two more round trips would add a tenth to it.
+const MAX_SHORT_UPLOAD_TIME: Duration = Duration::from_millis(1300);
 /// A new file of up to this length is sent during the lookup of its head, and again if that finds a tombstone.
 const MAX_SPECULATIVE_BYTES: u64 = 128 << 10;
 /// A write that waits this long for its uplink, or for the next part of its file set, confirms its claims meanwhile.
 pub(super) const CONFIRMATION_DELAY: Duration = Duration::from_millis(25);
 /// A body of more chunks than this can be resumed.
 const MAX_UNRESUMABLE_CHUNKS: u64 = 2;
+
+/// The fastest way in which staged content may be committed.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum CommitKind {
+    Classic,
+    /// It may be a part of a transaction.
+    Fast,
+    /// Only [`FileSaver::commit_content`] proposes it.
+    FastAlone,
+}
 
 impl FileSaver {
     /// Resolves the path, encrypts and sends the body, and commits the version.
@@ -66,7 +78,8 @@ impl FileSaver {
         let is_plain_append = mode == WriteMode::Append
             && (&options.base_etag, options.lease_epoch, &options.attributes) == (&None, None, &Attributes::default());
         let is_large = chunker.get_length().is_none_or(|length| length > EARLY_CHECK_BYTES);
-        let mut write = match is_large || restore_source.is_some() {
+        let is_short = !is_large || (!reuses_base(&mode) && self.is_short_upload(&chunker));
+        let mut write = match !is_short || restore_source.is_some() {
             true => self.namespace.begin_write(path, base_rule, options).await?,
             false => self.namespace.begin_claimed_write(path, base_rule, options).await?,
         };
@@ -110,7 +123,15 @@ impl FileSaver {
             None => write.predict_head().await,
         };
         if is_large && self.needs_early_check(&write, &head, &mode, &mut chunker).await {
-            if let Some(earlier_commit) = write.check_early().await? {
+            if write.has_open_claims() {
+                // Only a confirmed path justifies a refusal.
+                write.resolve_again().await?;
+            }
+            let earlier_commit = match write.is_saved() {
+                true => Some(write.read_saved_commit().await?),
+                false => write.check_early().await?,
+            };
+            if let Some(earlier_commit) = earlier_commit {
                 declare_body(&mut write, &mode, &mut chunker).await?;
                 return write.acknowledge_commit(&earlier_commit).await;
             }
@@ -118,8 +139,9 @@ impl FileSaver {
         }
         let delay = if chunker.peek_whole_body().is_some() { CONFIRMATION_DELAY } else { Duration::ZERO };
         let lookup = OptionFuture::from(needs_lookup.then(|| write.predict_head()));
+        let kind = if write.may_repeat_main_part() { CommitKind::Fast } else { CommitKind::FastAlone };
         let staging = async {
-            let mut content = self.begin_staging(&write, head, mode.clone(), &mut chunker, true).await?;
+            let mut content = self.begin_staging(&write, head, mode.clone(), &mut chunker, kind).await?;
             content.hold_until_delivered(chunker.take_reservation());
             admission.filter(|_| content.is_paced()).into_iter().for_each(SaveAdmission::leave_window);
             content.wait_for_upload().await?;
@@ -184,10 +206,16 @@ impl FileSaver {
         mode: &WriteMode,
         chunker: &mut Chunker,
     ) -> bool {
-        let is_short = chunker.get_length().is_some_and(|length| length <= MAX_SHORT_UPLOAD_BYTES);
         reuses_base(mode)
             || !write.is_based_on(head)
-            || !(is_short || self.is_probably_patch(write, head, chunker).await)
+            || !(self.is_short_upload(chunker) || self.is_probably_patch(write, head, chunker).await)
+    }
+
+    /// Returns whether so little is lost by uploading the body of `chunker` in vain that no round trip should precede it.
+    fn is_short_upload(&self, chunker: &Chunker) -> bool {
+        let bytes_per_second = self.uploader.block_service.get_uplink_state().bytes_per_second;
+        let max_length = (bytes_per_second as f64 * MAX_SHORT_UPLOAD_TIME.as_secs_f64()) as u64;
+        chunker.get_length().is_some_and(|length| length <= max_length.max(MAX_SHORT_UPLOAD_BYTES))
     }
 
     /// Encrypts the body and sends it to the holders. The receipts are collected in the background, beside the commit.
@@ -201,7 +229,8 @@ impl FileSaver {
         chunker: &mut Chunker,
         may_commit_fast: bool,
     ) -> DriveResult<StagedContent> {
-        let content = self.begin_staging(write, head, mode, chunker, may_commit_fast).await?;
+        let kind = if may_commit_fast { CommitKind::Fast } else { CommitKind::Classic };
+        let content = self.begin_staging(write, head, mode, chunker, kind).await?;
         content.wait_for_upload().await?;
         Ok(content)
     }
@@ -213,7 +242,7 @@ impl FileSaver {
         head: PredictedHead,
         mode: WriteMode,
         chunker: &mut Chunker,
-        may_commit_fast: bool,
+        kind: CommitKind,
     ) -> DriveResult<StagedContent> {
         chunker.load_first_chunk().await?;
         let is_contended = self.is_saved_within(&head, CONTENTION_PERIOD);
@@ -229,7 +258,7 @@ impl FileSaver {
                 None => base.as_ref().filter(|_| reuses_base(&mode)).and_then(|base| base.entry.content.clone()),
             },
             length: chunker.get_length(),
-            voters: if may_commit_fast { self.list_voters(write.get_file_key()) } else { Vec::new() },
+            voters: if kind == CommitKind::Classic { Vec::new() } else { self.list_voters(write.get_file_key()) },
             timeout: write.get_timeout(),
         };
         let roster = self.roster.get_roster();
@@ -241,6 +270,9 @@ impl FileSaver {
         let mut content = StagedContent::new(body, mode, is_contended);
         let key_version = self.roster.get_roster().key_version;
         content.start_build(base.as_ref(), key_version, head_slot);
+        if kind == CommitKind::FastAlone {
+            content.allow_fetched_receipts();
+        }
         if !content.has_voters() && write.is_unconditional() {
             content.follow_proposals(self.namespace.clone(), key_version, head_slot);
         }

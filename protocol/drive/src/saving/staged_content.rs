@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use futures::channel::oneshot;
-use futures::future::{BoxFuture, Either, OptionFuture, Shared, select};
+use futures::future::{BoxFuture, Either, OptionFuture, Shared, join, select};
 use futures::{FutureExt, StreamExt, stream};
 use meshdrive_blocks::transfer::MemoryReservation;
 use meshdrive_core::content::{Content, TreeRoot};
@@ -46,6 +46,8 @@ pub(crate) struct StagedContent {
     /// The task of [`Self::follow_proposals`].
     follower: Option<Task<()>>,
     has_voters: bool,
+    /// See [`Self::allow_fetched_receipts`].
+    may_precede_receipts: bool,
     /// Whether the file is likely to have other writers.
     is_contended: bool,
 }
@@ -66,7 +68,8 @@ struct BuildState {
 #[derive(Clone)]
 struct Build {
     inputs: (Option<TreeRoot>, KeyVersion, Slot),
-    /// The tree with the voters as its holders, as soon as it is built. It is canceled if they are not sent the tree.
+    /// The content of a fast proposal, before it has receipts. It names the voters or the holders of a stream, and is
+    /// canceled if there is none.
     voter_content: Shared<oneshot::Receiver<PreparedContent>>,
     /// The tree, once it has had receipts, if all of it was encrypted again. Builds that differ only in their slot
     /// share it. Otherwise each would abandon a tree, and the no-ops that collect that tree would void the next build.
@@ -89,7 +92,7 @@ impl StagedContent {
             proposed_slot: 0,
             build: None,
         };
-        Self { environment, state: Arc::new(Mutex::new(state)), follower: None, has_voters: false, is_contended }
+        Self { environment, state: Arc::new(Mutex::new(state)), follower: None, has_voters: false, may_precede_receipts: false, is_contended }
     }
 
     /// Starts to build the content for these inputs in the background, unless a usable build exists.
@@ -104,6 +107,13 @@ impl StagedContent {
         self.has_voters = base.is_none_or(|base| is_quick_to_build(base, key_version))
             && upload.get_voters(size).is_some()
             || is_key_current && base.is_some() && upload.may_send_delta();
+    }
+
+    /// Lets a fast proposal of a streamed body precede its receipts, which the voters then fetch. The caller must build
+    /// each classic proposal anew.
+    pub fn allow_fetched_receipts(&mut self) {
+        let state = self.state.lock();
+        self.may_precede_receipts = state.build.is_some() && state.body.upload.may_name_holders();
     }
 
     /// Builds on each record that other writers propose after `head_slot`, until the commit has its exclusive period.
@@ -133,6 +143,11 @@ impl StagedContent {
             let state = self.state.lock();
             (state.body.clone(), state.build.clone())
         };
+        if let Some(build) = build.as_ref().filter(|_| self.may_precede_receipts)
+            && build.voter_content.clone().await.is_ok()
+        {
+            return Ok(());
+        }
         body.upload.flush_stream().await.map_err(convert_content_error)?;
         let Some(build) = build else { return Ok(()) };
         let upload_time = select(pin!(body.upload.wait_for_departure()), build.result.clone())
@@ -148,9 +163,9 @@ impl StagedContent {
         Ok(())
     }
 
-    /// Returns whether the content for the predicted base goes to the voters of a fast commit.
+    /// Returns whether the voters of a fast commit get the content for the predicted base, or its receipts.
     pub fn has_voters(&self) -> bool {
-        self.has_voters
+        self.has_voters || self.may_precede_receipts
     }
 
     /// Returns whether the content waits for the uplink.
@@ -284,7 +299,12 @@ impl ContentBuilder for StagedContent {
                 let holders = prepared.content.iter().flat_map(|content| &content.holders);
                 holders.filter(|holder| holder.boot_id == BootId::NULL).map(|holder| &holder.peer).eq(voters)
             };
-            if let Some(prepared) = voter_content.await.ok().filter(|prepared| !has_failed && names_voters(prepared)) {
+            let is_usable = |prepared: &PreparedContent| match &prepared.content {
+                // Receipts that have arrived save the voters a round trip.
+                Some(content) if !content.is_held_by_voters() => self.may_precede_receipts && result.peek().is_none(),
+                _ => !has_failed && names_voters(prepared),
+            };
+            if let Some(prepared) = voter_content.await.ok().filter(is_usable) {
                 self.state.lock().first_key_version.get_or_insert(key_version);
                 return Ok(self.add_kept_bytes(prepared));
             }
@@ -363,13 +383,14 @@ async fn build_content(
     let reference = reference.as_ref().map(|(reference, _)| &reference.content);
     // The holders of the base need not have the objects of another reference.
     let delta_base = reused_content.filter(|base| reference.is_none_or(|reference| reference.root == base.root));
-    if let Some(tree) = &tree
-        && let Some(content) = upload.name_voters(tree, delta_base).await
-    {
-        let (content, content_key) = (Some(content), Some(tree.key.clone()));
-        _ = voter_content.send(PreparedContent { size, content, content_key, ..Default::default() });
-    }
-    collect_receipts(upload, tree, reused_content.or(reference)).await
+    let voters = OptionFuture::from(tree.as_ref().map(|tree| upload.name_voters(tree, delta_base))).await.flatten();
+    let name_content = async {
+        let (voter_content, tree) = (voter_content, tree.as_ref()?);
+        let content = Some(if let Some(content) = voters { content } else { upload.name_holders(tree).await? });
+        let content_key = Some(tree.key.clone());
+        voter_content.send(PreparedContent { size, content, content_key, ..Default::default() }).ok()
+    };
+    join(name_content, collect_receipts(upload, tree.clone(), reused_content.or(reference))).await.1
 }
 
 /// Returns where `chunks` go in a file of `base_size` bytes, and the file's new size.

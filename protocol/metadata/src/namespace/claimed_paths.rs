@@ -191,7 +191,7 @@ impl PendingWrite<'_> {
     }
 
     /// Returns whether the path of this write still rests only on this peer's heads.
-    pub(crate) fn has_open_claims(&self) -> bool {
+    pub fn has_open_claims(&self) -> bool {
         !self.path_status.claims.get_open_links().is_empty()
     }
 

@@ -13,14 +13,7 @@ use crate::transfer::policy::placement::is_behind_slow_link;
 impl BlockService {
     pub(crate) async fn handle_store(self: Arc<Self>, sender: PeerId, request: StoreRequest) -> StoreReply {
         let protection = self.protect_upload(request.upload_id);
-        let reception = async {
-            match request.position {
-                Some(position) => {
-                    self.receive_object_fragment(sender, position, &request.bytes, protection.as_deref()).await
-                }
-                None => self.receive_objects(sender, vec![request.bytes.clone()], protection.as_deref()).await,
-            }
-        };
+        let reception = self.receive_streamed_bytes(sender, &request, protection.as_deref());
         let (mut reply, result) = join(self.send_along_chain(&request), reception).await;
         match result.as_deref() {
             Ok(&[id, ..]) => {
@@ -40,11 +33,15 @@ impl BlockService {
     /// Sends `request` to all servers of its chain.
     ///
     /// A well-connected peer sends each slow site its own copy, so that none forwards the object over its uplink.
+    /// It does the same for all sites if the request is split.
     /// Servers after the first `MAX_CHAIN_LENGTH` are skipped. They fetch the object before they give a receipt.
     pub(crate) async fn send_along_chain(&self, request: &StoreRequest) -> StoreReply {
         let (topology, chain) = (self.get_topology(), &request.chain[..request.chain.len().min(MAX_CHAIN_LENGTH)]);
-        let is_split = topology.is_well_connected(topology.local_peer)
-            && chain.iter().all(|&peer| is_behind_slow_link(&topology, peer));
+        let has_own_copy = |&peer: &PeerId| match request.is_split {
+            true => !topology.is_local(peer),
+            false => is_behind_slow_link(&topology, peer),
+        };
+        let is_split = topology.is_well_connected(topology.local_peer) && chain.iter().all(has_own_copy);
         if !is_split {
             return self.send_to_first_server(chain, request).await;
         }

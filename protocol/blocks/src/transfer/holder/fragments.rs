@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 
 use crate::transfer::BlockService;
 use crate::transfer::messages::{
-    AwaitedExport, ExportId, FragmentPosition, FragmentRequest, MAX_FRAGMENT_COUNT, MAX_RELAY_COUNT,
+    AwaitedExport, ExportId, FragmentPosition, FragmentRequest, MAX_FRAGMENT_COUNT, MAX_RELAY_COUNT, MAX_REQUEST_ITEMS, StoreRequest,
 };
 use crate::transfer::monitor::Tolerance;
 use crate::transfer::policy::MAX_MESSAGE_BYTES;
@@ -55,6 +55,7 @@ struct ImportTable {
 /// The exports of which this server has recently received fragments.
 pub struct Imports {
     table: Mutex<ImportTable>,
+    /// Notified when an export or a streamed object is stored.
     completions: Event,
 }
 
@@ -141,23 +142,39 @@ impl BlockService {
         self.finish_import(export_id, ids);
     }
 
-    /// Adds a fragment of a streamed object, and stores the object if it is complete. Returns its ID once it is stored.
-    pub(super) async fn receive_object_fragment(
+    /// Adds the bytes of `request`, and stores and pushes their object if it is complete. Returns its ID once it is stored.
+    pub(super) async fn receive_streamed_bytes(
         &self,
         sender: PeerId,
-        position: FragmentPosition,
-        bytes: &Bytes,
+        request: &StoreRequest,
         protection: Option<&Protection>,
     ) -> Result<Vec<ObjectId>, StorageError> {
-        let table = &self.holder.imports.table;
-        let fragments = is_bounded(position, bytes).then(|| table.lock().add_fragment(position, bytes));
-        let Some(fragments) = fragments.flatten() else {
-            // The transport may repeat a request, and discard the first reply.
-            return Ok(self.holder.imports.find_stored_ids(position.id).unwrap_or_default());
+        let (imports, bytes) = (&self.holder.imports, &request.bytes);
+        let object = match request.position {
+            None => bytes.clone(),
+            Some(position) => {
+                let fragments = is_bounded(position, bytes).then(|| imports.table.lock().add_fragment(position, bytes));
+                let Some(fragments) = fragments.flatten() else {
+                    // The transport may repeat a request, and discard the first reply.
+                    return Ok(imports.find_stored_ids(position.id).unwrap_or_default());
+                };
+                fragments.concat().into()
+            }
         };
-        let result = self.receive_objects(sender, vec![fragments.concat().into()], protection).await;
-        self.finish_import(position.id, result.clone().unwrap_or_default());
+        request.push.iter().for_each(|push| self.push_streamed_object(push, &object));
+        let result = self.receive_objects(sender, vec![object], protection).await;
+        match request.position {
+            Some(position) => self.finish_import(position.id, result.clone().unwrap_or_default()),
+            None => _ = imports.completions.notify(usize::MAX),
+        }
         result
+    }
+
+    /// Waits until the streamed objects `ids` are stored.
+    pub(super) async fn wait_for_streamed_objects(&self, ids: &[ObjectId]) {
+        for &id in ids.iter().take(MAX_REQUEST_ITEMS) {
+            wait_until(&self.holder.imports.completions, || self.store.contains(id).then_some(())).await;
+        }
     }
 
     fn finish_import(&self, id: ExportId, ids: Vec<ObjectId>) {

@@ -29,7 +29,7 @@ pub type PendingReceipts = HashMap<(FileKey, TreeRoot, StripeSet), PendingReply>
 
 impl BlockService {
     pub(crate) async fn handle_receipt(self: Arc<Self>, writer: PeerId, request: ReceiptRequest) -> ReceiptReply {
-        let ReceiptRequest { file_key, root, stripes, sources, awaited, mut push, objects } = request;
+        let ReceiptRequest { file_key, root, stripes, sources, awaited, streamed_ids, mut push, objects } = request;
         if !self.get_topology().is_server(self.environment.peer_id) {
             return ReceiptReply::Unavailable("this peer is not a server".into());
         }
@@ -49,6 +49,7 @@ impl BlockService {
                 };
                 ids.iter().for_each(|&id| protection.add(id));
             }
+            self.wait_for_streamed_objects(&streamed_ids).await;
             if let Some(plan) = push {
                 self.start_stored_push(plan, ids);
             }

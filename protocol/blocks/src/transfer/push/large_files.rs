@@ -1,6 +1,7 @@
-//! Pushes the short objects of a save to a large file: its upper index pages, and a small change.
+//! Pushes the objects of a save to a large file.
 //!
-//! The next writer of the file then finds the pages on its LAN, and a reader of the change finds everything there.
+//! Its upper index pages and a small change go to every well-connected site. The next writer of the file then finds the
+//! pages on its LAN, and a reader of the change finds everything there. Streamed chunks go only to subscribed sites.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -8,13 +9,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use meshdrive_core::content::TreeRoot;
 use meshdrive_core::content_tree::list_children;
-use meshdrive_core::ids::{FileKey, PeerId, compute_rendezvous_weight};
+use meshdrive_core::environment::Priority;
+use meshdrive_core::ids::{FileKey, ObjectId, PeerId, compute_rendezvous_weight};
 
 use crate::transfer::BlockService;
-use crate::transfer::messages::{PushPlan, PushRequest};
+use crate::transfer::messages::{PushPlan, PushRequest, StreamPush};
 use crate::transfer::metrics::sum_lengths;
 use crate::transfer::monitor::Tolerance;
-use crate::transfer::policy::broadcast::{BroadcastPlan, select_push_priority, select_subtree};
+use crate::transfer::policy::broadcast::{BroadcastPlan, PushEdge, select_push_priority, select_subtree};
 use crate::transfer::policy::placement::Placement;
 use crate::transfer::policy::sources::Origin;
 
@@ -28,8 +30,8 @@ const MAX_SEED_COPY_TIME: Duration = Duration::from_millis(2);
 const PUSH_COST: Duration = Duration::from_millis(10);
 
 impl BlockService {
-    /// Pushes the stored index pages of `root`, from the top, up to the limit of a push.
-    pub(crate) async fn push_index(&self, file_key: FileKey, root: TreeRoot) {
+    /// Pushes the stored index pages of `root`, from the top, up to the limit of a push. Returns them.
+    pub(crate) async fn push_index(&self, file_key: FileKey, root: TreeRoot) -> Vec<Bytes> {
         let (mut pages, mut queue, mut length) = (Vec::new(), VecDeque::from([root]), 0);
         while length < MAX_PUSHED_BYTES
             && let Some(page) = queue.pop_front()
@@ -43,7 +45,38 @@ impl BlockService {
             }
         }
         // No reader waits for these pages alone, so one copy leaves the writer.
-        self.push_through_seeds(file_key, root, pages, 1);
+        self.push_through_seeds(file_key, root, pages.clone(), 1);
+        pages.into_iter().map(|(_, bytes)| bytes).collect()
+    }
+
+    /// Sends `object`, which this holder has received along its chain, to its gateways at the subscribed sites.
+    ///
+    /// The holders outside the writer's site are the top of a binary tree, which each computes by itself. So no server sends
+    /// more than two copies, the chain's included.
+    pub(crate) fn push_streamed_object(&self, StreamPush { file_key, holders }: &StreamPush, object: &Bytes) {
+        let topology = self.get_topology();
+        let get_site = |peer: &PeerId| topology.roster.get_peer(*peer).map(|peer| peer.site);
+        let mut sites = self.list_subscribed_sites(file_key.directory, true);
+        sites.retain(|&site| holders.iter().all(|holder| get_site(holder) != Some(site)));
+        let is_seed = |holder: &&PeerId| get_site(holder) != holders.first().and_then(get_site);
+        let seeds = holders.iter().filter(is_seed).copied().filter(|&holder| topology.is_well_connected(holder));
+        let mut nodes = Vec::from_iter(seeds);
+        if sites.is_empty() || !nodes.contains(&topology.local_peer) {
+            return;
+        }
+        let (id, seed_count) = (ObjectId::compute(object), nodes.len());
+        sites.sort_by_cached_key(|site| compute_rendezvous_weight(&id, site));
+        let get_health = |server| self.get_health(server, Tolerance::High);
+        let find_gateway = |site| topology.rank_gateways(Some(site), id, &get_health).first().copied();
+        nodes.extend(sites.into_iter().filter_map(find_gateway));
+        let build_edge = |index: usize| PushEdge {
+            sender: nodes[(index - 1) / 2],
+            receiver: nodes[index],
+            priority: Priority::Bulk,
+        };
+        let edges = select_subtree(&Vec::from_iter((seed_count..nodes.len()).map(build_edge)), topology.local_peer);
+        let origin = Origin { file_key: *file_key, root: None, placement: Placement::default(), writer: None };
+        self.start_push(PushPlan { origin, completes_tree: false, edges }, std::slice::from_ref(object));
     }
 
     /// Pushes all of `objects` if the limit admits that, and otherwise the highest pages.

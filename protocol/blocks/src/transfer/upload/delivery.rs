@@ -336,7 +336,7 @@ impl<'a> Delivery<'a> {
         }
         let edges = edges.filter(|_| !objects.is_empty() || awaited.is_some());
         let push = edges.map(|edges| self.build_push_plan(select_subtree(edges, peer)));
-        ReceiptRequest { file_key, root, stripes, sources, awaited, push, objects }
+        ReceiptRequest { file_key, root, stripes, sources, awaited, streamed_ids: Vec::new(), push, objects }
     }
 
     fn describe_export(&self, export: &Export) -> AwaitedExport {

@@ -2,7 +2,8 @@
 //!
 //! An upload starts *inline*: its objects stay in memory and travel inside the requests for receipts. Once it
 //! outgrows 4 MiB it is *streamed*: each object leaves at once, along its stripe's replication chain, and the writer
-//! keeps a replicated chunk only as a cache entry.
+//! keeps a replicated chunk only as a cache entry. Either way the requests for receipts and the commit follow the last
+//! object without waiting for its acknowledgement.
 
 mod announce;
 mod delivery;
@@ -21,7 +22,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use event_listener::Event;
 use futures::future::OptionFuture;
-use meshdrive_core::content::{Content, TreeRoot};
+use meshdrive_core::content::{Content, Holder, TreeRoot};
 use meshdrive_core::content_tree::{ContentError, ObjectSink, Tree, list_children};
 use meshdrive_core::encryption::SecretKey;
 use meshdrive_core::environment::wait_until;
@@ -39,7 +40,8 @@ use crate::transfer::BlockService;
 use crate::transfer::memory_budget::MemoryReservation;
 use crate::transfer::messages::MAX_REQUEST_ITEMS;
 use crate::transfer::monitor::Tolerance;
-use crate::transfer::policy::placement::{Placement, is_behind_slow_link};
+use crate::transfer::metrics::sum_lengths;
+use crate::transfer::policy::placement::{Assignment, Placement, is_behind_slow_link};
 use crate::transfer::policy::{MAX_MESSAGE_BYTES, MAX_SHORT_BYTES, is_inline_length};
 use crate::transfer::uplink_queue::PendingBytes;
 
@@ -57,6 +59,9 @@ const MAX_IMPAIRED_VOTER_BYTES: u64 = 1 << 20;
 
 /// On an uplink with spare capacity, this many bytes are sent again if that saves a round trip.
 const MAX_REPEATED_BYTES: usize = 256 << 10;
+
+/// The index pages of a streamed tree travel with each request for a receipt up to this length, which covers 128 chunks.
+const MAX_CARRIED_PAGE_BYTES: usize = 16 << 10;
 
 /// What an inline upload of more than one message may need: its objects, their export and a copy for the LAN.
 const LONG_INLINE_MEMORY_BYTES: u64 = 12 << 20;
@@ -102,6 +107,8 @@ enum Mode {
 pub struct Upload {
     block_service: Arc<BlockService>,
     options: UploadOptions,
+    /// Whether the save may commit fast, even if `options` has no voters that could hold the tree.
+    may_commit_fast: bool,
     attempt: Option<UploadAttempt>,
     protection: Arc<Protection>,
     mode: Mutex<Mode>,
@@ -146,12 +153,14 @@ impl BlockService {
         let is_long = options.length.is_none_or(|length| length > MAX_IMPAIRED_VOTER_BYTES);
         let is_avoided =
             |&voter: &PeerId| self.is_bottleneck(voter, options.length) || (is_long && self.has_impaired_disk(voter));
+        let may_commit_fast = !options.voters.is_empty();
         if options.voters.iter().any(is_avoided) {
             options.voters.clear();
         }
         Upload {
             block_service: self.clone(),
             options,
+            may_commit_fast,
             attempt: None,
             protection: Arc::new(self.store.protect([])),
             mode: Mutex::new(Mode::Inline { objects: BTreeMap::new(), length: 0 }),
@@ -200,6 +209,22 @@ impl Upload {
     pub fn get_voters(&self, size: u64) -> Option<&[PeerId]> {
         let is_small = size <= MAX_VOTER_TREE_BYTES && matches!(*self.mode.lock(), Mode::Inline { .. });
         Some(&self.options.voters[..]).filter(|_| is_small && self.may_use_voters())
+    }
+
+    /// Returns whether a fast proposal may name the holders of this upload's stream, whose receipts the voters then fetch.
+    pub fn may_name_holders(&self) -> bool {
+        let topology = self.block_service.get_topology();
+        self.may_commit_fast && self.get_stream().is_some() && topology.is_well_connected(topology.local_peer)
+    }
+
+    /// Waits until the stream has departed, and returns `tree` with the holders whose receipts are expected.
+    pub async fn name_holders(&self, tree: &Tree) -> Option<Content> {
+        let (placement, _) = self.get_stream().filter(|_| self.may_name_holders())?.wait_for_departure().await.ok()?;
+        let name_holder = |Assignment { peer, stripes }| {
+            Some(Holder { peer, boot_id: self.block_service.liveness.get_boot_id(peer)?, stripes })
+        };
+        let holders = placement.assignments.into_iter().map(name_holder).collect::<Option<_>>()?;
+        Some(Content { root: tree.root, holders })
     }
 
     /// A series of saves is committed in two round trips if one would send it to a slow site, whose bytes may be metered.
@@ -316,16 +341,24 @@ impl Upload {
         tree: &Tree,
         base: Option<&Content>,
     ) -> Result<(Content, Vec<Signature>), ContentError> {
-        let objects = self.load_inline_objects(tree.root).await?;
-        let placement = self.flush_stream().await?;
-        if placement.is_some() {
-            self.block_service.push_index(self.options.file_key, tree.root).await;
-        } else if base.is_some_and(|base| Placement::from_holders(&base.holders).is_striped()) {
-            self.block_service.push_short_objects(self.options.file_key, tree.root, objects.clone());
+        let (block_service, UploadOptions { file_key, timeout, .. }) = (&self.block_service, &self.options);
+        let locate_base = OptionFuture::from(base.map(|base| block_service.locate_content(*file_key, base, *timeout)));
+        let Some(stream) = self.get_stream() else {
+            let objects = self.load_inline_objects(tree.root).await?;
+            if base.is_some_and(|base| Placement::from_holders(&base.holders).is_striped()) {
+                block_service.push_short_objects(*file_key, tree.root, objects.clone());
+            }
+            return ReceiptCollector::new(self, tree, locate_base.await.as_ref(), None, objects).collect().await;
+        };
+        let base = locate_base.await;
+        let (placement, pending_ids) = stream.wait_for_departure().await?;
+        let mut pages = block_service.push_index(*file_key, tree.root).await;
+        if sum_lengths(&pages) > MAX_CARRIED_PAGE_BYTES {
+            pages.clear();
         }
-        let locate_base = |base| self.block_service.locate_content(self.options.file_key, base, self.options.timeout);
-        let base = OptionFuture::from(base.map(locate_base)).await;
-        ReceiptCollector::new(self, tree, base.as_ref(), placement, objects).collect().await
+        let mut collector = ReceiptCollector::new(self, tree, base.as_ref(), Some(placement), Vec::new());
+        collector.follow_stream(&stream, &pending_ids, pages).await?;
+        collector.collect().await
     }
 
     /// Makes this new upload a stream to the servers of `placement`, as far as they are eligible.
@@ -380,7 +413,10 @@ impl Upload {
                 *length += bytes.len();
                 // A later attempt adds only index pages, and the holders have the rest.
                 let is_delivered = self.body_reservations.lock().is_none();
-                if is_delivered || (objects.len() < MAX_REQUEST_ITEMS && self.admit_inline(*length as u64)) {
+                // The rest of a new body probably compresses as badly as this chunk, so its stream begins at once.
+                let is_incompressible = self.options.base.is_none() && bytes.len() as u64 >= self.get_chunk_size();
+                let expected_length = self.options.length.filter(|_| is_incompressible).unwrap_or(0).max(*length as u64);
+                if is_delivered || (objects.len() < MAX_REQUEST_ITEMS && self.admit_inline(expected_length)) {
                     objects.insert(object, Some(bytes));
                     return Ok(None);
                 }

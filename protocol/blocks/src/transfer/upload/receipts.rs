@@ -11,14 +11,15 @@ use futures::channel::oneshot;
 use futures::future::{BoxFuture, Either, select};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use meshdrive_core::content::{Content, Holder, REPLICA_COUNT, TreeRoot};
+use meshdrive_core::content::{Content, Holder, REPLICA_COUNT, StripeSet, TreeRoot};
 use meshdrive_core::content_tree::{ContentError, Tree};
 use meshdrive_core::environment::{MonotonicTime, Senders, StorageError, TransportError};
-use meshdrive_core::ids::{BootId, PeerId, Signature};
+use meshdrive_core::ids::{BootId, ObjectId, PeerId, Signature};
 use meshdrive_core::roster::FAST_QUORUM_SIZE;
 
 use self::fragments::{FragmentEvent, FragmentProgress};
 use super::delivery::Delivery;
+use super::stream::UploadStream;
 use super::{RETRY_INTERVAL, Upload};
 use crate::transfer::BlockService;
 use crate::transfer::messages::{ReceiptReply, ReceiptRequest};
@@ -99,9 +100,7 @@ impl<'a> ReceiptCollector<'a> {
         let now = block_service.environment.get_time();
         let sources = Placement::from_holders(base.iter().flat_map(|base| &base.holders));
         let is_small = !objects.is_empty() && !sources.is_striped();
-        let mut delivery = Delivery::new(upload, tree.root, tree.size, objects, sources.clone());
-        // A server that has begun to drain, or was replaced, still supplies what was streamed to it.
-        upload.get_stream().iter().for_each(|stream| delivery.add_sources(&stream.state.lock().receivers.assignments));
+        let delivery = Delivery::new(upload, tree.root, tree.size, objects, sources.clone());
         let voters =
             upload.get_voters(tree.size).filter(|_| *upload.delta_root.lock() != Some(tree.root)).unwrap_or_default();
         let is_eager = is_small && delivery.schedule.is_eager;
@@ -129,6 +128,31 @@ impl<'a> ReceiptCollector<'a> {
             storage_error: None,
             last_failure: None,
         }
+    }
+
+    /// Waits until `stream`, which replaces failed servers itself, has delivered its objects. The requests do not wait for
+    /// that: they name the objects in transit, `pending_ids`, and carry the index `pages`, which every holder needs.
+    pub async fn follow_stream(
+        &mut self,
+        stream: &UploadStream,
+        pending_ids: &[ObjectId],
+        pages: Vec<Bytes>,
+    ) -> Result<(), ContentError> {
+        // A server that has begun to drain, or was replaced, still supplies what was streamed to it.
+        let add_receivers = |delivery: &mut Delivery| delivery.add_sources(&stream.state.lock().receivers.assignments);
+        add_receivers(&mut self.delivery);
+        let assignments = if pending_ids.is_empty() { Vec::new() } else { self.placement.assignments.clone() };
+        for (request, assignment) in self.delivery.build_requests(&assignments).into_iter().zip(assignments) {
+            let is_awaited = |id: &ObjectId| assignment.stripes.contains(StripeSet::get_stripe(*id));
+            let streamed_ids = pending_ids.iter().copied().filter(is_awaited).collect();
+            self.requested.add_stripes(assignment.peer, assignment.stripes);
+            self.block_service.record_sent(assignment.peer, &pages);
+            self.send_request(assignment, ReceiptRequest { streamed_ids, objects: pages.clone(), ..request });
+        }
+        self.placement = stream.flush().await?;
+        add_receivers(&mut self.delivery);
+        self.extend_deadline();
+        Ok(())
     }
 
     /// Returns the first valid set of receipts, replacing servers that fail.

@@ -1,6 +1,6 @@
 //! A streamed upload: each object leaves the writer once, and failed holders are replaced on the way.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -16,15 +16,16 @@ use meshdrive_core::ids::{ObjectId, PeerId};
 use meshdrive_store::Protection;
 use parking_lot::Mutex;
 
+use super::schedule::MIN_WAN_ROUND_TRIP_TIME;
 use super::{RETRY_INTERVAL, UploadAttempt, UploadOptions};
 use crate::transfer::BlockService;
 use crate::transfer::download::Fetcher;
 use crate::transfer::holder::RENEWAL_INTERVAL;
 use crate::transfer::messages::{
-    FragmentPosition, RenewUploadRequest, StoreFailure, StoreReply, StoreRequest, UploadId,
+    FragmentPosition, RenewUploadRequest, StoreFailure, StoreReply, StoreRequest, StreamPush, UploadId,
 };
 use crate::transfer::monitor::Tolerance;
-use crate::transfer::policy::is_long_transfer;
+use crate::transfer::policy::{is_inline_length, is_long_transfer};
 use crate::transfer::policy::placement::{Placement, Planner};
 use crate::transfer::policy::sources::Origin;
 use crate::transfer::policy::window::Window;
@@ -34,6 +35,18 @@ use crate::transfer::uplink_queue::{SizeClass, UplinkPermit};
 const MAX_WINDOW_BYTES: u64 = 24 << 20;
 /// The task, request and stream state of one object in flight.
 const OBJECT_OVERHEAD_BYTES: u64 = 16 << 10;
+
+/// A holder passes a message on only when it is complete. One of this length delays each hop by 2 ms at 1 Gbit/s.
+const MAX_WAN_FRAGMENT_BYTES: usize = 272 << 10;
+/// A longer upload is neither pushed nor split. Its reader gets it over the WAN nearly as fast as from its site's servers.
+const MAX_EAGER_BYTES: u64 = 64 << 20;
+/// The commit begins when the unacknowledged bytes take the uplink at most this many round trips. The acknowledgements of
+/// a chain take two, and the acceptors' requests need one to reach the holders.
+const DEPARTURE_ROUND_TRIP_COUNT: u32 = 3;
+
+/// The last bytes of an upload, which the site's uplink carries in this part of a round trip, go to each remote holder
+/// directly. That gains half a round trip if the writer is the bottleneck, and a quarter if the uplink is.
+const SPLIT_ROUND_TRIP_DIVISOR: u32 = 4;
 
 /// Retries go on for this much longer while a holder answers late, because it has then not failed.
 const OVERLOAD_ALLOWANCE: Duration = Duration::from_secs(60);
@@ -47,6 +60,10 @@ pub struct StreamState {
     pub unannounced_ids: Option<Vec<ObjectId>>,
     pub is_closed: bool,
     sent_ids: HashSet<ObjectId>,
+    /// The objects that have not reached their holders, and whether the uplink's window has admitted all of each.
+    pending_objects: BTreeMap<ObjectId, bool>,
+    /// The bytes of the body that have not been handed to this stream, if it compresses no better than the others.
+    remaining_bytes: u64,
     failed_servers: BTreeSet<PeerId>,
     window: Window,
     /// Objects that wait for the memory budget. The upload takes no further one meanwhile.
@@ -63,6 +80,7 @@ pub struct UploadStream {
     pub id: UploadId,
     pub state: Mutex<StreamState>,
     is_striped: bool,
+    is_pushed: bool,
     attempt: UploadAttempt,
     /// Keeps the index pages on this peer, and each chunk until a holder has it.
     protection: Arc<Protection>,
@@ -80,7 +98,13 @@ impl UploadStream {
     ) -> Result<Arc<Self>, ContentError> {
         let topology = block_service.get_topology();
         let is_long = options.length.map(|length| is_long_transfer(length, topology.roster.chunk_size));
-        let is_striped = placement.is_striped() || is_long.unwrap_or(options.base.is_none());
+        // A reader gets the stripes from all servers of its site at once.
+        let is_large = options.length.is_none_or(|length| !is_inline_length(length, topology.roster.chunk_size));
+        let is_striped = placement.is_striped() || is_long == Some(true) || (is_large && options.base.is_none());
+        // Like a small save, a lone one spends bandwidth to save time.
+        let is_eager = options.author.is_none()
+            && options.length.is_some_and(|length| length <= MAX_EAGER_BYTES)
+            && !block_service.add_pending_bytes(SizeClass::Long, 0).1.is_backlogged;
         if is_striped && !placement.is_striped() {
             placement = Placement::default();
         }
@@ -90,8 +114,10 @@ impl UploadStream {
             receivers: placement.clone(),
             placement,
             sent_ids: HashSet::new(),
+            pending_objects: BTreeMap::new(),
             unannounced_ids: is_announced.then(Vec::new),
             is_closed: false,
+            remaining_bytes: options.length.filter(|_| is_eager).unwrap_or(u64::MAX),
             failed_servers: BTreeSet::new(),
             window: Window::new(&topology, MAX_WINDOW_BYTES),
             queued_count: 0,
@@ -105,6 +131,7 @@ impl UploadStream {
             id,
             state: Mutex::new(state),
             is_striped,
+            is_pushed: is_eager && is_striped,
             attempt: attempt.unwrap_or(UploadAttempt { id, is_resumed: false }),
             protection,
             changes: Event::new(),
@@ -141,12 +168,16 @@ impl UploadStream {
         // The request is a second copy of the object.
         let memory_bytes = 2 * length + OBJECT_OVERHEAD_BYTES;
         let reservation = self.block_service.memory_budget.uploads.try_reserve_bytes(memory_bytes);
-        {
+        let remaining_bytes = {
             let mut state = self.state.lock();
             state.sent_ids.insert(object.id);
+            state.pending_objects.insert(object.id, false);
             state.window.record_start(length);
             state.queued_count += usize::from(reservation.is_none());
-        }
+            state.remaining_bytes = state.remaining_bytes.saturating_sub(length);
+            state.remaining_bytes
+        };
+        let split_length = self.compute_split_bytes().saturating_sub(remaining_bytes) as usize;
         self.block_service.environment.spawn(async move {
             let _reservation = match reservation {
                 Some(reservation) => reservation,
@@ -157,12 +188,13 @@ impl UploadStream {
                     reservation
                 }
             };
-            let result = stream.replicate_object(object.id, bytes).await;
+            let result = stream.replicate_object(object.id, bytes, split_length).await;
             if object.height == 0 {
                 stream.protection.remove(object.id);
             }
             let (mut state, now) = (stream.state.lock(), stream.block_service.environment.get_time());
             state.window.record_completion(length, now);
+            state.pending_objects.remove(&object.id);
             if result.is_ok() {
                 state.last_success_time = now;
             }
@@ -175,6 +207,20 @@ impl UploadStream {
         });
     }
 
+    /// Returns how many of the upload's last bytes leave the site once for each remote holder.
+    fn compute_split_bytes(&self) -> u64 {
+        let (transport, round_trip_time) = (&self.block_service.environment.transport, self.get_round_trip_time());
+        let time = round_trip_time.filter(|&time| time >= MIN_WAN_ROUND_TRIP_TIME).unwrap_or_default();
+        let bytes_per_second = transport.get_site_uplink_rate().unwrap_or(0);
+        (bytes_per_second as f64 * (time / SPLIT_ROUND_TRIP_DIVISOR).as_secs_f64()) as u64
+    }
+
+    /// Returns the round trip to other sites, unless this site is slow. Its uploads take so long that none is worth saving.
+    fn get_round_trip_time(&self) -> Option<Duration> {
+        let topology = self.block_service.get_topology();
+        self.block_service.get_wan_round_trip_time().filter(|_| topology.is_well_connected(topology.local_peer))
+    }
+
     /// Waits until the window and the memory budget admit another object.
     pub async fn wait_for_capacity(&self) -> Result<(), ContentError> {
         self.wait_for_state(|state| state.queued_count == 0 && state.window.has_capacity()).await
@@ -184,6 +230,20 @@ impl UploadStream {
     pub async fn flush(&self) -> Result<Placement, ContentError> {
         self.wait_for_state(|state| state.window.is_idle()).await?;
         Ok(self.state.lock().placement.clone())
+    }
+
+    /// Waits until the requests for receipts and the commit may follow the objects. Returns the holders, and the objects
+    /// that have not reached them yet. At a slow site there are none.
+    pub async fn wait_for_departure(&self) -> Result<(Placement, Vec<ObjectId>), ContentError> {
+        let max_time = self.get_round_trip_time().unwrap_or_default() * DEPARTURE_ROUND_TRIP_COUNT;
+        let max_bytes = (self.block_service.get_uplink_state().bytes_per_second as f64 * max_time.as_secs_f64()) as u64;
+        self.wait_for_state(|state| {
+            state.window.get_in_flight_bytes() <= max_bytes
+                && state.pending_objects.values().all(|&is_admitted| is_admitted)
+        })
+        .await?;
+        let state = self.state.lock();
+        Ok((state.placement.clone(), state.pending_objects.keys().copied().collect()))
     }
 
     /// Returns a fetcher that asks the receivers, if `id` was sent to them.
@@ -199,7 +259,7 @@ impl UploadStream {
         self.state.lock().is_closed = true;
     }
 
-    async fn wait_for_state(&self, is_ready: fn(&StreamState) -> bool) -> Result<(), ContentError> {
+    async fn wait_for_state(&self, is_ready: impl Fn(&StreamState) -> bool) -> Result<(), ContentError> {
         wait_until(&self.changes, || {
             let state = self.state.lock();
             state.error.clone().map(Err).or_else(|| is_ready(&state).then_some(Ok(())))
@@ -208,7 +268,9 @@ impl UploadStream {
     }
 
     /// Sends an object along its chain. A replacement holder fetches it from the others before it gives its receipt.
-    async fn replicate_object(&self, id: ObjectId, bytes: Bytes) -> Result<(), ContentError> {
+    ///
+    /// Its last `split_length` bytes are [split](StoreRequest::is_split).
+    async fn replicate_object(&self, id: ObjectId, bytes: Bytes, split_length: usize) -> Result<(), ContentError> {
         let environment = &self.block_service.environment;
         let (mut first_failure_time, mut attempt_count) = (None, 0);
         loop {
@@ -221,7 +283,7 @@ impl UploadStream {
             if self.attempt.is_resumed && self.is_exported(id, &chain).await {
                 return Ok(());
             }
-            let StoreReply { is_stored, failures } = self.send_in_fragments(&chain, &bytes).await;
+            let StoreReply { is_stored, failures } = self.send_in_fragments(&chain, id, &bytes, split_length).await;
             if (is_stored && failures.is_empty()) || self.state.lock().is_closed {
                 return Ok(());
             }
@@ -252,21 +314,37 @@ impl UploadStream {
         }
     }
 
-    /// Sends `object` along `chain` as the uplink's window admits it: whole on a fast link, and otherwise in fragments.
-    async fn send_in_fragments(&self, chain: &[PeerId], object: &Bytes) -> StoreReply {
+    /// Sends `object` along `chain` as the uplink's window admits it: whole within a building, and otherwise in fragments.
+    async fn send_in_fragments(&self, chain: &[PeerId], object_id: ObjectId, object: &Bytes, split_length: usize) -> StoreReply {
         let (block_service, topology) = (&self.block_service, self.block_service.get_topology());
         let leaves_site = chain.iter().any(|&peer| !topology.is_local(peer));
         let _pending_bytes = leaves_site.then(|| block_service.add_pending_bytes(SizeClass::Long, object.len()));
-        let count = if leaves_site { object.len().div_ceil(block_service.get_max_fragment_length()) } else { 1 };
+        let is_distant = block_service.get_wan_round_trip_time() >= Some(MIN_WAN_ROUND_TRIP_TIME);
+        let max_length = if is_distant { MAX_WAN_FRAGMENT_BYTES } else { usize::MAX };
+        let max_length = max_length.min(block_service.get_max_fragment_length());
+        let count = if leaves_site { object.len().div_ceil(max_length) } else { 1 };
+        let push = (self.is_pushed && is_distant)
+            .then(|| StreamPush { file_key: self.options.file_key, holders: chain.to_vec() });
         let id = (count > 1).then(|| block_service.environment.generate_u64());
         let fragments = object.chunks(object.len().div_ceil(count));
         let count = fragments.len() as u8;
-        let mut replies = Vec::new();
+        let (mut replies, mut remaining_length) = (Vec::new(), object.len());
+        let has_local_holder = chain.first().is_some_and(|&peer| topology.is_local(peer));
         for (index, bytes) in (0..).zip(fragments) {
             let (position, bytes) = (id.map(|id| FragmentPosition { id, index, count }), object.slice_ref(bytes));
             let permit = leaves_site.then(|| block_service.request_uplink(SizeClass::Long, bytes.len()));
-            let request = StoreRequest { upload_id: self.attempt.id, chain: chain.to_vec(), position, bytes };
-            replies.push(async move { self.send_fragment(request, OptionFuture::from(permit).await).await });
+            remaining_length -= bytes.len();
+            let (push, is_split) = (push.clone(), has_local_holder && remaining_length + bytes.len() / 2 < split_length);
+            let (upload_id, chain) = (self.attempt.id, chain.to_vec());
+            let request = StoreRequest { upload_id, chain, position, push, is_split, bytes };
+            replies.push(async move {
+                let permit = OptionFuture::from(permit).await;
+                if index + 1 == count {
+                    self.state.lock().pending_objects.insert(object_id, true);
+                    self.changes.notify(usize::MAX);
+                }
+                self.send_fragment(request, permit).await
+            });
         }
         join_all(replies).await.into_iter().collect()
     }

@@ -28,8 +28,8 @@ impl Acceptor {
             "a fast record must be its sender's, for the target slot of a file log"
         );
         self.adopt_heads(&heads, sender).await?;
-        let vote = Vote { ballot: Ballot::get_fast(generation), proposal };
-        let Some((record_hash, vote_incarnations)) = self.cast_fast_vote(sender, &request, &vote).await? else {
+        let mut vote = Vote { ballot: Ballot::get_fast(generation), proposal };
+        let Some((record_hash, vote_incarnations)) = self.cast_fast_vote(sender, &request, &mut vote).await? else {
             return self.handle_prepare(sender, request).await;
         };
         // The vote may complete a certificate, so its answer does not wait for an exclusive period.
@@ -53,9 +53,9 @@ impl Acceptor {
         &self,
         sender: PeerId,
         request: &Envelope<Prepare>,
-        vote: &Vote,
+        vote: &mut Vote,
     ) -> Result<Option<(RecordHash, IncarnationVector)>, Rejection> {
-        if self.admit_fast_vote(request, vote)?.is_none() {
+        if self.admit_fast_vote(request, vote)?.is_none() || !self.add_fetched_receipts(vote).await {
             return Ok(None);
         }
         let record_hash = match self.verify_proposal(&vote.proposal, sender).await {

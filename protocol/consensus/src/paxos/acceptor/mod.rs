@@ -6,6 +6,7 @@ mod closed_slots;
 mod cutover;
 mod epochs;
 mod fast;
+mod fetched_receipts;
 mod generations;
 mod leases;
 mod prepare;

@@ -152,7 +152,9 @@ impl Fetcher {
 
     /// Tries once to fetch the batch `ids`.
     pub(crate) async fn attempt_batch(&self, ids: &[ObjectId]) -> Result<(), StorageError> {
-        self.block_service.register_subscription(self.origin.file_key.directory);
+        let opens_striped_file =
+            self.origin.root.is_some_and(|root| ids == [root.id]) && self.origin.placement.is_striped();
+        self.block_service.register_subscription(self.origin.file_key.directory, opens_striped_file);
         let objects: Vec<SizedObject> = ids.iter().map(|&id| SizedObject { id, size: 0 }).collect();
         self.attempt_fetch(&objects).await
     }
