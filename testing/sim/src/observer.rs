@@ -167,4 +167,8 @@ impl Transport for Observer {
     fn get_uplink_state(&self) -> Option<UplinkState> {
         self.inner.get_uplink_state()
     }
+
+    fn get_site_uplink_rate(&self) -> Option<u64> {
+        self.inner.get_site_uplink_rate()
+    }
 }

@@ -179,7 +179,8 @@ impl World {
             && (is_reachable || state.generate_bool(error_probability))
         {
             drop(state);
-            reply_sender.complete_call(is_reachable.then_some(packet.message.payload));
+            // The sender's payload may own a memory permit, which the receiver must not keep with the bytes.
+            reply_sender.complete_call(is_reachable.then(|| Bytes::copy_from_slice(&packet.message.payload)));
         }
     }
 

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use meshdrive_core::codec::{DecodeError, decode_reply, decode_request, share_bytes};
 use meshdrive_core::content::{Holder, StripeSet, TreeRoot};
 use meshdrive_core::environment::{Method, Priority, Request, StorageError};
 use meshdrive_core::ids::{BootId, DirectoryId, FileKey, ObjectId, PathHash, PeerId, Signature};
@@ -46,7 +47,6 @@ define_request!(FragmentRequest, SEND_FRAGMENT, (), |request| request.priority);
 define_request!(RenewUploadRequest, RENEW_UPLOAD, (), |_| Priority::Control);
 define_request!(StoreDeltaRequest, STORE_DELTA, (), |_| Priority::Interactive);
 define_request!(ListDeltaRequest, LIST_DELTA, Option<Vec<ObjectId>>, |_| Priority::Interactive);
-define_request!(FetchRequest, FETCH_OBJECTS, Vec<Bytes>, |request| request.priority);
 define_request!(LocateRequest, LOCATE_OBJECTS, LocateReply, |_| Priority::Control);
 define_request!(ConfirmRequest, CONFIRM_TREES, ConfirmReply, |_| Priority::Control);
 define_request!(FindCopiesRequest, FIND_COPIES, Vec<StripeSet>, |_| Priority::Control);
@@ -85,7 +85,7 @@ pub struct FragmentPosition {
 
 /// Stores one object of a streamed upload, and passes it along its replication chain.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct StoreRequest {
+pub struct StoreRequest<B = Bytes> {
     pub upload_id: UploadId,
     /// The holders after the receiver.
     pub chain: Vec<PeerId>,
@@ -94,7 +94,7 @@ pub struct StoreRequest {
     pub push: Option<StreamPush>,
     /// Whether the last holder at the writer's site sends each other site its own copy, which saves the last one a hop.
     pub is_split: bool,
-    pub bytes: Bytes,
+    pub bytes: B,
 }
 
 /// Has holders push a streamed object to the sites that read large files in its directory.
@@ -115,6 +115,11 @@ impl Request for StoreRequest {
 
     fn get_successor_count(&self) -> Option<u8> {
         Some(self.chain.len() as u8)
+    }
+
+    fn decode_request(payload: &Bytes) -> Result<Self, DecodeError> {
+        let StoreRequest::<&[u8]> { upload_id, chain, position, push, is_split, bytes } = decode_request(payload)?;
+        Ok(Self { upload_id, chain, position, push, is_split, bytes: share_bytes(payload, bytes) })
     }
 }
 
@@ -257,6 +262,20 @@ pub struct FetchRequest {
     pub mode: FetchMode,
     /// Further objects for the reply.
     pub subtree: Option<Subtree>,
+}
+
+impl Request for FetchRequest {
+    const METHOD: Method = Method::FETCH_OBJECTS;
+    type Reply = Vec<Bytes>;
+
+    fn get_priority(&self) -> Priority {
+        self.priority
+    }
+
+    fn decode_reply(payload: &Bytes) -> Result<Vec<Bytes>, DecodeError> {
+        // The codec bounds the memory of the slices, and each becomes twice as large.
+        Ok(decode_reply::<Vec<&[u8]>>(payload)?.into_iter().map(|object| share_bytes(payload, object)).collect())
+    }
 }
 
 /// The objects below `root` that are not below `known_root`.

@@ -4,8 +4,9 @@ mod budget;
 
 use std::cell::Cell;
 
-use serde::Serialize;
+use bytes::Bytes;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 
 use self::budget::Budgeted;
 
@@ -14,6 +15,8 @@ const MAX_EXPANSION_FACTOR: usize = 4;
 /// The allowance of a request. It is small because the sender chooses how many are in progress.
 const REQUEST_ALLOWANCE_BYTES: usize = 256 << 10;
 const REPLY_ALLOWANCE_BYTES: usize = 4 << 20;
+/// A shorter message may be a part of a batch, all of which it would keep in memory.
+const MIN_SHARED_BYTES: usize = 128 << 10;
 const LENGTHS_ARE_KNOWN: &str = "every serialized type has sequences of known length";
 
 /// The bytes are not a valid encoding of the expected type.
@@ -28,8 +31,8 @@ pub struct DecodeError {
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
     // Measuring first costs less than growing the buffer, and leaves no spare capacity in the caches.
     let length = postcard::serialized_size(value).expect(LENGTHS_ARE_KNOWN);
-    let mut bytes = vec![0; length];
-    postcard::to_slice(value, &mut bytes).expect(LENGTHS_ARE_KNOWN);
+    let mut bytes = Vec::with_capacity(length);
+    postcard::to_extend(value, &mut bytes).expect(LENGTHS_ARE_KNOWN);
     bytes
 }
 
@@ -42,16 +45,25 @@ pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {
 /// Decodes a request from another peer, within a limit on its memory.
 ///
 /// It ignores trailing bytes, so a later release may append fields that older peers need not understand.
-pub fn decode_request<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {
+pub fn decode_request<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, DecodeError> {
     decode_message(bytes, REQUEST_ALLOWANCE_BYTES)
 }
 
 /// Like [`decode_request`], for a reply.
-pub fn decode_reply<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {
+pub fn decode_reply<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, DecodeError> {
     decode_message(bytes, REPLY_ALLOWANCE_BYTES)
 }
 
-fn decode_message<T: DeserializeOwned>(bytes: &[u8], allowance: usize) -> Result<T, DecodeError> {
+/// Returns `field`, which was decoded from `message`. It is not copied if it is nearly all of a long message, which it then
+/// keeps in memory.
+pub fn share_bytes(message: &Bytes, field: &[u8]) -> Bytes {
+    match field.len() >= MIN_SHARED_BYTES && message.len() - field.len() <= field.len() / 64 {
+        true => message.slice_ref(field),
+        false => Bytes::copy_from_slice(field),
+    }
+}
+
+fn decode_message<'a, T: Deserialize<'a>>(bytes: &'a [u8], allowance: usize) -> Result<T, DecodeError> {
     let limit = bytes.len() * MAX_EXPANSION_FACTOR + allowance;
     let budget = Cell::new(Some(limit));
     T::deserialize(Budgeted::new(&mut postcard::Deserializer::from_bytes(bytes), &budget)).map_err(|error| {
@@ -77,9 +89,6 @@ pub fn truncate_hash<const N: usize>(hash: [u8; 32]) -> [u8; N] {
 mod tests {
     use std::collections::BTreeMap;
 
-    use bytes::Bytes;
-    use serde::Deserialize;
-
     use super::*;
 
     #[derive(Debug, PartialEq, Serialize, Deserialize)]
@@ -100,12 +109,23 @@ mod tests {
             assert_eq!(decode_request(&encode(&message)), Ok(message));
         }
         for message in create_messages(10_000) {
+            let bytes = encode(&message);
             for decode_bytes in [decode_request::<Message>, decode_reply] {
-                assert!(decode_bytes(&encode(&message)).unwrap_err().to_string().contains("expand beyond the limit"));
+                assert!(decode_bytes(&bytes).unwrap_err().to_string().contains("expand beyond the limit"));
             }
         }
         let full_message = Message::Objects { items: Some(vec![Bytes::from(vec![0; 64]); 200_000]) };
         assert!(decode_request(&encode(&full_message)) == Ok(full_message));
+    }
+
+    #[test]
+    fn only_a_field_that_is_nearly_all_of_a_long_message_shares_its_memory() {
+        for (lengths, expected) in [([1 << 20, 100], [true, false]), ([1 << 20; 2], [false; 2]), ([1000, 0], [false; 2])] {
+            let message = Bytes::from(encode(&lengths.map(|length| Bytes::from(vec![7; length]))));
+            let fields = decode_reply::<[&[u8]; 2]>(&message).unwrap().map(|field| share_bytes(&message, field));
+            assert_eq!(fields.each_ref().map(Bytes::len), lengths);
+            assert_eq!(fields.map(|field| message.as_ptr_range().contains(&field.as_ptr())), expected);
+        }
     }
 
     #[test]

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use zstd_safe::{CCtx, CParameter, DCtx};
 
-use crate::content::TreeRoot;
+use crate::content::{StripeSet, TreeRoot};
 use crate::content_tree::{ContentError, Layer, ObjectSource, Tree, report_corruption};
 use crate::encryption::{SecretKey, TAG_LENGTH};
 use crate::ids::ObjectId;
@@ -21,6 +21,11 @@ const MIN_PATCH_GAIN_BYTES: usize = 1024;
 const CHUNK_DOMAIN: [u8; 1] = [1];
 const PATCH_DOMAIN: [u8; 1] = [3];
 const COMPRESSION_LEVEL: i32 = 3;
+/// A long chunk is compressed only if a sample of it is compressible. That of a photo costs a sixteenth of the attempt.
+const SAMPLE_PART_COUNT: usize = 16;
+const SAMPLE_PART_BYTES: usize = 4096;
+/// Each key costs 0.4 ms for a full chunk. One chunk in a hundred misses a quarter of the stripes this often.
+const MAX_KEY_COUNT: usize = 16;
 /// The window and the tables cover a base and a chunk. See journal/deltas.md.
 const PATCH_PARAMETERS: [CParameter; 3] =
     [CParameter::WindowLog(22), CParameter::HashLog(19), CParameter::ChainLog(19)];
@@ -46,15 +51,20 @@ pub enum KeySource {
 ///
 /// Incompressible bytes are encrypted in place if they have [`TAG_LENGTH`] bytes of spare capacity.
 pub fn encrypt_chunk(plaintext: Vec<u8>, key: SecretKey) -> (Tree, Bytes) {
-    encrypt_changed_chunk(plaintext, None, KeySource::Unique(key))
+    encrypt_changed_chunk(plaintext, None, KeySource::Unique(key), StripeSet::ALL)
 }
 
 /// Like [`encrypt_chunk`], but returns a patch against `base` if that is clearly shorter, and if a reader without
 /// `base` then fetches less than twice as much.
-pub fn encrypt_changed_chunk(plaintext: Vec<u8>, base: Option<&DecodedChunk>, key_source: KeySource) -> (Tree, Bytes) {
+///
+/// It tries up to [`MAX_KEY_COUNT`] keys, until the object is in one of `stripes`.
+pub fn encrypt_changed_chunk(plaintext: Vec<u8>, base: Option<&DecodedChunk>, key_source: KeySource, stripes: StripeSet) -> (Tree, Bytes) {
     let size = plaintext.len();
     // A gain of under 1/64 is not worth each reader's decompression.
-    let compressed = compress_bytes(&plaintext, None).filter(|frame| frame.len() < size - size / 64);
+    let compress_if_shorter =
+        |bytes: &[u8]| compress_bytes(bytes, None).filter(|frame| frame.len() < bytes.len() - bytes.len() / 64);
+    let is_promising = take_sample(&plaintext).is_none_or(|sample| compress_if_shorter(&sample).is_some());
+    let compressed = is_promising.then(|| compress_if_shorter(&plaintext)).flatten();
     let compressed_length = compressed.as_ref().map_or(size, Vec::len);
     let (bases, mut buffer) = match base.and_then(|base| base.create_patch(&plaintext, compressed_length)) {
         Some((bases, patch)) => (bases.to_vec(), patch),
@@ -62,15 +72,31 @@ pub fn encrypt_changed_chunk(plaintext: Vec<u8>, base: Option<&DecodedChunk>, ke
     };
     buffer.reserve_exact(TAG_LENGTH);
     let domain = if bases.is_empty() { &CHUNK_DOMAIN } else { &PATCH_DOMAIN };
-    let key = match key_source {
+    let mut key = match key_source {
         KeySource::Unique(key) => key,
         KeySource::Derived(secret) => secret.derive_key("chunk", &(domain, ObjectId::compute(&buffer))),
     };
-    key.encrypt_once(domain, &mut buffer);
+    let mut key_count = 0;
+    let id = loop {
+        key.encrypt_once(domain, &mut buffer);
+        key_count += 1;
+        let id = ObjectId::compute(&buffer);
+        if key_count == MAX_KEY_COUNT || stripes.contains(StripeSet::get_stripe(id)) {
+            break id;
+        }
+        key.decrypt(domain, &mut buffer).expect("the key has just encrypted these bytes");
+        key = key.derive_key("next chunk key", &());
+    };
     // Caches count an object's length, so a short object must not keep a full-size buffer alive.
     buffer.shrink_to_fit();
-    let root = TreeRoot { id: ObjectId::compute(&buffer), height: 0 };
+    let root = TreeRoot { id, height: 0 };
     (Tree { stored_length: buffer.len() as u64, bases, ..Tree::new(root, key, size as u64) }, buffer.into())
+}
+
+/// Returns [`SAMPLE_PART_COUNT`] evenly spaced parts of `plaintext`, unless it is too short for that to save time.
+fn take_sample(plaintext: &[u8]) -> Option<Vec<u8>> {
+    let spacing = Some(plaintext.len() / SAMPLE_PART_COUNT).filter(|&spacing| spacing >= 4 * SAMPLE_PART_BYTES)?;
+    Some(Vec::from_iter(plaintext.chunks_exact(spacing).map(|part| &part[..SAMPLE_PART_BYTES])).concat())
 }
 
 /// Returns the zstd frame of `plaintext`, which may refer to `prefix`, unless it is longer than `plaintext`.
@@ -195,6 +221,33 @@ mod tests {
         }
         let frame = compress_bytes(&vec![0; 3 << 20], None).unwrap();
         assert!(matches!(decode_frame(&frame, 3 << 20, None), Err(ContentError::Corrupt(_))));
+    }
+
+    #[test]
+    fn long_chunk_is_compressed_if_any_sixteenth_of_it_is_compressible() {
+        let mut noise = vec![0; 1 << 20];
+        blake3::Hasher::new().finalize_xof().fill(&mut noise);
+        let get_stored_length = |plaintext| encrypt_chunk(plaintext, SecretKey::generate()).1.len();
+        assert_eq!(get_stored_length(noise.clone()), noise.len() + TAG_LENGTH);
+        for offset in [0, 1, 300_000, 15 << 16] {
+            let mut plaintext = noise.clone();
+            plaintext[offset..][..1 << 16].fill(0);
+            assert!(get_stored_length(plaintext) < noise.len() - 60_000, "offset {offset}");
+        }
+        // Only repetitions shorten this one.
+        assert!(get_stored_length(noise[..10_000].repeat(100)) < 20_000);
+    }
+
+    #[test]
+    fn chunk_is_in_a_requested_stripe_and_the_same_for_the_same_secret() {
+        let (plaintext, stripes) = (b"easting".to_vec(), StripeSet(0x5555_5555_5555_5555));
+        for seed in 0..20 {
+            let secret = || KeySource::Derived(SecretKey::from_bytes([seed; 32]));
+            let (chunk, object) = encrypt_changed_chunk(plaintext.clone(), None, secret(), stripes);
+            assert!(stripes.contains(StripeSet::get_stripe(ObjectId::compute(&object))));
+            assert_eq!(encrypt_changed_chunk(plaintext.clone(), None, secret(), stripes).1, object);
+            assert_eq!(decode_layer(&chunk.list_layers()[0], object, None).unwrap(), plaintext);
+        }
     }
 
     #[test]

@@ -24,7 +24,7 @@ pub use self::edit::{apply_edits, replace_chunks};
 pub use self::page::{FULL_PAGE_BYTES, MAX_CHILDREN, list_children};
 pub use self::read::{READ_AHEAD_CHUNKS, list_chunks, list_new_chunks, read_range};
 pub use self::slices::Edit;
-use crate::content::TreeRoot;
+use crate::content::{StripeSet, TreeRoot};
 use crate::encryption::{SecretKey, TAG_LENGTH};
 use crate::environment::StorageError;
 use crate::ids::ObjectId;
@@ -148,6 +148,11 @@ pub trait ObjectSink: Send + Sync {
 
     /// Returns the drive's chunk size, which bounds the chunks that are merged for this sink.
     fn get_chunk_size(&self) -> u64;
+
+    /// Returns the stripes of which the body's chunk at `index` should be in one.
+    fn select_stripes(&self, _index: u64) -> StripeSet {
+        StripeSet::ALL
+    }
 
     /// Stores `bytes` as `object`.
     async fn put_object(&self, object: TreeRoot, bytes: Bytes) -> Result<(), ContentError>;

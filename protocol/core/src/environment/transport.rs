@@ -176,6 +176,16 @@ pub trait Request: Serialize + DeserializeOwned + Send + 'static {
     fn get_successor_count(&self) -> Option<u8> {
         None
     }
+
+    /// Decodes a request. One with a long field overrides this, to use [`crate::codec::share_bytes`].
+    fn decode_request(payload: &Bytes) -> Result<Self, DecodeError> {
+        decode_request(payload)
+    }
+
+    /// Like [`Self::decode_request`], for the reply.
+    fn decode_reply(payload: &Bytes) -> Result<Self::Reply, DecodeError> {
+        decode_reply(payload)
+    }
 }
 
 impl Environment {
@@ -192,7 +202,7 @@ impl Environment {
             None => self.transport.call(peer, R::METHOD, priority, payload),
         };
         let environment = self.clone();
-        async move { Ok(decode_reply(&environment.run_with_timeout(timeout, reply).await??)?) }.boxed()
+        async move { Ok(R::decode_reply(&environment.run_with_timeout(timeout, reply).await??)?) }.boxed()
     }
 
     /// Like [`Self::call`], but fails once `liveness` shows that `server` is paused, cut off or has restarted.
@@ -248,7 +258,7 @@ impl Environment {
         self.authorizer.register_request_type(R::METHOD, TypeId::of::<R>());
         let (environment, service) = (self.clone(), service.clone());
         let run_handler = Arc::new(move |sender, payload: Bytes| {
-            let reply = decode_request(&payload).map(|request| handle_request(service.clone(), sender, request));
+            let reply = R::decode_request(&payload).map(|request| handle_request(service.clone(), sender, request));
             async move { Ok(reply?.await) }.boxed()
         });
         let handler = move |sender, payload| {

@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::channel::oneshot;
+use futures::future::OptionFuture;
 use futures::{StreamExt, TryStreamExt, stream};
+use meshdrive_core::content::StripeSet;
 use meshdrive_core::content_tree::{Aligner, Cut, DecodedChunk, KeySource, ObjectSink, Tree, encrypt_changed_chunk};
 use meshdrive_core::encryption::{SecretKey, TAG_LENGTH};
 use meshdrive_core::environment::Runtime;
@@ -92,14 +94,25 @@ impl Encoder {
                 Ok(reader.read_piece().await?.map(|piece| (piece, reader)))
             });
         // Equal chunks of one file get different keys, so that holders do not see that they are equal.
-        let mut index = 0u64;
+        let (mut index, mut last_handover) = (0u64, None);
         let chunks = pieces.map_ok(|piece| {
             index += 1;
             let key_source = match secret {
                 Some(secret) => KeySource::Derived(secret.derive_key("chunk index", &index)),
                 None => KeySource::Unique(sink.generate_key()),
             };
-            self.store_piece(piece, key_source, sink)
+            let (handover, receiver) = oneshot::channel::<()>();
+            let (previous_handover, stripes) = (last_handover.replace(receiver), sink.select_stripes(index));
+            async move {
+                let (chunk, object) = self.encode_piece(piece, key_source, stripes).await?;
+                // In the order of the body, neighboring objects go to different holders.
+                OptionFuture::from(previous_handover).await;
+                drop(handover);
+                let Some(object) = object else { return Ok((chunk, true)) };
+                sink.put_object(chunk.root, object).await.map_err(convert_content_error)?;
+                let is_patch = chunk.iterate_objects().count() > 1;
+                DriveResult::Ok((chunk, is_patch))
+            }
         });
         let deep_permit = self.deep_pipelines.try_acquire();
         let pending_count = if deep_permit.is_ok() { MAX_DEEP_PENDING_CHUNKS } else { MAX_PENDING_CHUNKS };
@@ -112,29 +125,22 @@ impl Encoder {
         Ok(result)
     }
 
-    async fn store_piece(
+    /// Returns the chunk of `piece`, and its new object unless it is reused.
+    async fn encode_piece(
         &self,
         piece: Piece,
         key_source: KeySource,
-        sink: &dyn ObjectSink,
-    ) -> DriveResult<(Tree, bool)> {
-        let (chunk, object) = match piece {
-            Piece::Reused(chunk) => return Ok((chunk, true)),
-            Piece::Changed(plaintext, base) => self.encrypt_piece(plaintext, base, key_source).await?,
+        stripes: StripeSet,
+    ) -> DriveResult<(Tree, Option<Bytes>)> {
+        let (plaintext, base) = match piece {
+            Piece::Reused(chunk) => return Ok((chunk, None)),
+            Piece::Changed(plaintext, base) => (plaintext, base),
         };
-        sink.put_object(chunk.root, object).await.map_err(convert_content_error)?;
-        let is_patch = chunk.iterate_objects().count() > 1;
-        Ok((chunk, is_patch))
-    }
-
-    async fn encrypt_piece(
-        &self,
-        plaintext: Vec<u8>,
-        base: Option<Arc<DecodedChunk>>,
-        key_source: KeySource,
-    ) -> DriveResult<(Tree, Bytes)> {
         let is_short = plaintext.len() <= MAX_INLINE_BYTES;
-        let encrypt = move || encrypt_changed_chunk(plaintext, base.as_deref(), key_source);
+        let encrypt = move || {
+            let (chunk, object) = encrypt_changed_chunk(plaintext, base.as_deref(), key_source, stripes);
+            (chunk, Some(object))
+        };
         if is_short {
             return Ok(encrypt());
         }

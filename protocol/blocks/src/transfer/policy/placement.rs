@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::weights::{PlacementKey, compute_score};
 
 /// The most servers of one site that share a replica's stripes. Twelve holders keep a record under 1 KB.
-const STRIPE_WIDTH: usize = 4;
+pub const STRIPE_WIDTH: usize = 4;
 /// Repair takes a site that has no copy yet if those have this many servers. Fewer would receive too much.
 const MIN_REPAIR_WIDTH: usize = 4;
 

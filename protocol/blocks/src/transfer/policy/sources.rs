@@ -1,7 +1,7 @@
 //! Whom to ask for an object, and in which order.
 
 use meshdrive_core::content::{StripeSet, TreeRoot};
-use meshdrive_core::ids::{FileKey, ObjectId, PeerId, compute_rendezvous_weight};
+use meshdrive_core::ids::{FileKey, ObjectId, PeerId, SiteId, compute_rendezvous_weight};
 use meshdrive_core::roster::LinkClass;
 use meshdrive_core::topology::{Health, Topology};
 use serde::{Deserialize, Serialize};
@@ -25,6 +25,20 @@ pub struct Origin {
     pub writer: Option<PeerId>,
 }
 
+/// Returns the gateways at `site` for the object `id` of striped content, best first. The site's servers take the stripes in
+/// turn, as equal holders do. So chunks that have different holders also have different gateways.
+pub fn rank_stripe_gateways(
+    topology: &Topology,
+    site: Option<SiteId>,
+    id: ObjectId,
+    get_health: &dyn Fn(PeerId) -> Health,
+) -> Vec<PeerId> {
+    let first = topology.get_site_servers(site).iter().cycle().nth(StripeSet::get_stripe(id).into()).copied();
+    let mut servers = topology.rank_gateways(site, id, get_health);
+    servers.sort_by_cached_key(|&server| (get_health(server), Some(server) != first));
+    servers
+}
+
 /// Orders the peers that can supply the objects of `origin`.
 pub struct SourceSelector<'a> {
     /// This peer's view of the roster.
@@ -46,7 +60,7 @@ impl SourceSelector<'_> {
         let Self { topology, origin, get_health, .. } = *self;
         let is_fast = topology.get_link_class(topology.local_peer) <= LinkClass::Starlink;
         let mut servers = if origin.placement.is_striped() && is_fast {
-            topology.rank_gateways(topology.local_site, id, get_health)
+            rank_stripe_gateways(topology, topology.local_site, id, get_health)
         } else {
             topology.rank_site_servers(topology.local_site, &origin.file_key, get_health)
         };

@@ -18,7 +18,7 @@ use crate::transfer::metrics::sum_lengths;
 use crate::transfer::monitor::Tolerance;
 use crate::transfer::policy::broadcast::{BroadcastPlan, PushEdge, select_push_priority, select_subtree};
 use crate::transfer::policy::placement::Placement;
-use crate::transfer::policy::sources::Origin;
+use crate::transfer::policy::sources::{Origin, rank_stripe_gateways};
 
 /// The most bytes of one such push. It covers the whole index of 800 chunks.
 const MAX_PUSHED_BYTES: usize = 72 << 10;
@@ -30,8 +30,8 @@ const MAX_SEED_COPY_TIME: Duration = Duration::from_millis(2);
 const PUSH_COST: Duration = Duration::from_millis(10);
 
 impl BlockService {
-    /// Pushes the stored index pages of `root`, from the top, up to the limit of a push. Returns them.
-    pub(crate) async fn push_index(&self, file_key: FileKey, root: TreeRoot) -> Vec<Bytes> {
+    /// Pushes the stored index pages of `root`, from the top, up to the limit of a push.
+    pub(crate) async fn push_index(&self, file_key: FileKey, root: TreeRoot) {
         let (mut pages, mut queue, mut length) = (Vec::new(), VecDeque::from([root]), 0);
         while length < MAX_PUSHED_BYTES
             && let Some(page) = queue.pop_front()
@@ -45,8 +45,7 @@ impl BlockService {
             }
         }
         // No reader waits for these pages alone, so one copy leaves the writer.
-        self.push_through_seeds(file_key, root, pages.clone(), 1);
-        pages.into_iter().map(|(_, bytes)| bytes).collect()
+        self.push_through_seeds(file_key, root, pages, 1);
     }
 
     /// Sends `object`, which this holder has received along its chain, to its gateways at the subscribed sites.
@@ -67,7 +66,7 @@ impl BlockService {
         let (id, seed_count) = (ObjectId::compute(object), nodes.len());
         sites.sort_by_cached_key(|site| compute_rendezvous_weight(&id, site));
         let get_health = |server| self.get_health(server, Tolerance::High);
-        let find_gateway = |site| topology.rank_gateways(Some(site), id, &get_health).first().copied();
+        let find_gateway = |site| rank_stripe_gateways(&topology, Some(site), id, &get_health).first().copied();
         nodes.extend(sites.into_iter().filter_map(find_gateway));
         let build_edge = |index: usize| PushEdge {
             sender: nodes[(index - 1) / 2],

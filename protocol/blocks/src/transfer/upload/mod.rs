@@ -22,7 +22,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use event_listener::Event;
 use futures::future::OptionFuture;
-use meshdrive_core::content::{Content, Holder, TreeRoot};
+use meshdrive_core::content::{Content, Holder, StripeSet, TreeRoot};
 use meshdrive_core::content_tree::{ContentError, ObjectSink, Tree, list_children};
 use meshdrive_core::encryption::SecretKey;
 use meshdrive_core::environment::wait_until;
@@ -34,14 +34,13 @@ use parking_lot::Mutex;
 use self::delivery::DeliveryLog;
 use self::receipts::ReceiptCollector;
 use self::schedule::Schedule;
-use self::stream::UploadStream;
+use self::stream::{MAX_EAGER_BYTES, UploadStream};
 pub use self::verification::RecentReceipts;
 use crate::transfer::BlockService;
 use crate::transfer::memory_budget::MemoryReservation;
 use crate::transfer::messages::MAX_REQUEST_ITEMS;
 use crate::transfer::monitor::Tolerance;
-use crate::transfer::metrics::sum_lengths;
-use crate::transfer::policy::placement::{Assignment, Placement, is_behind_slow_link};
+use crate::transfer::policy::placement::{Assignment, Placement, STRIPE_WIDTH, is_behind_slow_link};
 use crate::transfer::policy::{MAX_MESSAGE_BYTES, MAX_SHORT_BYTES, is_inline_length};
 use crate::transfer::uplink_queue::PendingBytes;
 
@@ -59,9 +58,6 @@ const MAX_IMPAIRED_VOTER_BYTES: u64 = 1 << 20;
 
 /// On an uplink with spare capacity, this many bytes are sent again if that saves a round trip.
 const MAX_REPEATED_BYTES: usize = 256 << 10;
-
-/// The index pages of a streamed tree travel with each request for a receipt up to this length, which covers 128 chunks.
-const MAX_CARRIED_PAGE_BYTES: usize = 16 << 10;
 
 /// What an inline upload of more than one message may need: its objects, their export and a copy for the LAN.
 const LONG_INLINE_MEMORY_BYTES: u64 = 12 << 20;
@@ -186,6 +182,20 @@ impl ObjectSink for Upload {
         self.block_service.get_topology().roster.chunk_size.into()
     }
 
+    /// The few chunks of a medium file take the servers of each site in turn. By chance, one would have half of them.
+    fn select_stripes(&self, index: u64) -> StripeSet {
+        let topology = self.block_service.get_topology();
+        let sites = topology.iterate_sites().filter(|(_, site)| site.is_well_connected());
+        let width = sites.map(|(site, _)| topology.get_site_servers(Some(site)).len()).max().unwrap_or(0);
+        let width = width.clamp(1, STRIPE_WIDTH) as u64;
+        let is_medium = |length| !is_inline_length(length, topology.roster.chunk_size) && length <= MAX_EAGER_BYTES;
+        if !self.options.length.is_some_and(is_medium) {
+            return StripeSet::ALL;
+        }
+        let stripes = (0..StripeSet::STRIPE_COUNT).filter(|&stripe| u64::from(stripe) % width == index % width);
+        StripeSet(stripes.map(|stripe| 1 << stripe).sum())
+    }
+
     async fn put_object(&self, object: TreeRoot, bytes: Bytes) -> Result<(), ContentError> {
         self.protection.add(object.id);
         let Some(stream) = self.get_stream() else {
@@ -196,9 +206,6 @@ impl ObjectSink for Upload {
         stream.send_object(object, bytes.clone());
         if object.height > 0 {
             self.block_service.store.put_or_buffer(object.id, bytes).await.map_err(ContentError::Storage)?;
-        } else {
-            // The holders have the chunk, so a full disk does not end the save.
-            self.block_service.store.put(object.id, bytes).await.ok();
         }
         stream.wait_for_capacity().await
     }
@@ -351,13 +358,10 @@ impl Upload {
             return ReceiptCollector::new(self, tree, locate_base.await.as_ref(), None, objects).collect().await;
         };
         let base = locate_base.await;
-        let (placement, pending_ids) = stream.wait_for_departure().await?;
-        let mut pages = block_service.push_index(*file_key, tree.root).await;
-        if sum_lengths(&pages) > MAX_CARRIED_PAGE_BYTES {
-            pages.clear();
-        }
+        let (placement, pending_objects) = stream.wait_for_departure().await?;
+        block_service.push_index(*file_key, tree.root).await;
         let mut collector = ReceiptCollector::new(self, tree, base.as_ref(), Some(placement), Vec::new());
-        collector.follow_stream(&stream, &pending_ids, pages).await?;
+        collector.follow_stream(&stream, pending_objects).await?;
         collector.collect().await
     }
 

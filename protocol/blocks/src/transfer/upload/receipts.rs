@@ -11,10 +11,10 @@ use futures::channel::oneshot;
 use futures::future::{BoxFuture, Either, select};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use meshdrive_core::content::{Content, Holder, REPLICA_COUNT, StripeSet, TreeRoot};
+use meshdrive_core::content::{Content, Holder, REPLICA_COUNT, TreeRoot};
 use meshdrive_core::content_tree::{ContentError, Tree};
 use meshdrive_core::environment::{MonotonicTime, Senders, StorageError, TransportError};
-use meshdrive_core::ids::{BootId, ObjectId, PeerId, Signature};
+use meshdrive_core::ids::{BootId, PeerId, Signature};
 use meshdrive_core::roster::FAST_QUORUM_SIZE;
 
 use self::fragments::{FragmentEvent, FragmentProgress};
@@ -25,7 +25,7 @@ use crate::transfer::BlockService;
 use crate::transfer::messages::{ReceiptReply, ReceiptRequest};
 use crate::transfer::metrics::sum_lengths;
 use crate::transfer::monitor::Tolerance;
-use crate::transfer::policy::placement::{Assignment, Placement, Planner};
+use crate::transfer::policy::placement::{Assignment, Placement, Planner, is_in_share};
 
 /// Extra servers that an eager save asks from the start, so that 2 failures cost no round trip.
 const SPARE_COUNT: usize = 2;
@@ -41,6 +41,9 @@ const MAX_IDLE_TRANSIT_TIMEOUT: Duration = Duration::from_secs(60);
 const RESEND_DELAY: Duration = Duration::from_secs(4);
 /// Its objects add their transfer time at this rate.
 const SLOWEST_BYTES_PER_SECOND: f64 = 4e3;
+
+/// Requests precede a stream's acknowledgements only if their index pages add at most this part to its bytes.
+const CARRIED_PAGE_DIVISOR: u64 = 100;
 
 enum Event<'a> {
     Replied(Assignment, Result<ReceiptReply, TransportError>),
@@ -131,20 +134,24 @@ impl<'a> ReceiptCollector<'a> {
     }
 
     /// Waits until `stream`, which replaces failed servers itself, has delivered its objects. The requests do not wait for
-    /// that: they name the objects in transit, `pending_ids`, and carry the index `pages`, which every holder needs.
+    /// that: they name the chunks among `pending_objects`, and carry the index pages, which every holder needs.
     pub async fn follow_stream(
         &mut self,
         stream: &UploadStream,
-        pending_ids: &[ObjectId],
-        pages: Vec<Bytes>,
+        pending_objects: Vec<TreeRoot>,
     ) -> Result<(), ContentError> {
+        let (pages, chunks): (Vec<_>, Vec<_>) = pending_objects.iter().copied().partition(|object| object.height > 0);
+        let page_ids = Vec::from_iter(pages.iter().map(|page| page.id));
+        let pages = self.block_service.read_objects(&page_ids, usize::MAX).await;
+        let carried_bytes = (sum_lengths(&pages) * self.placement.assignments.len()) as u64;
+        let is_early = !pending_objects.is_empty() && carried_bytes <= stream.state.lock().sent_bytes / CARRIED_PAGE_DIVISOR;
         // A server that has begun to drain, or was replaced, still supplies what was streamed to it.
         let add_receivers = |delivery: &mut Delivery| delivery.add_sources(&stream.state.lock().receivers.assignments);
         add_receivers(&mut self.delivery);
-        let assignments = if pending_ids.is_empty() { Vec::new() } else { self.placement.assignments.clone() };
+        let assignments = if is_early { self.placement.assignments.clone() } else { Vec::new() };
         for (request, assignment) in self.delivery.build_requests(&assignments).into_iter().zip(assignments) {
-            let is_awaited = |id: &ObjectId| assignment.stripes.contains(StripeSet::get_stripe(*id));
-            let streamed_ids = pending_ids.iter().copied().filter(is_awaited).collect();
+            let share = chunks.iter().filter(|&&chunk| is_in_share(chunk, assignment.stripes));
+            let streamed_ids = share.map(|chunk| chunk.id).collect();
             self.requested.add_stripes(assignment.peer, assignment.stripes);
             self.block_service.record_sent(assignment.peer, &pages);
             self.send_request(assignment, ReceiptRequest { streamed_ids, objects: pages.clone(), ..request });

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use event_listener::Event;
 use futures::StreamExt;
-use futures::future::{OptionFuture, join_all};
+use futures::future::{OptionFuture, join, join_all};
 use futures::stream::FuturesUnordered;
 use meshdrive_core::content::{REPLICA_COUNT, StripeSet, TreeRoot};
 use meshdrive_core::content_tree::ContentError;
@@ -39,7 +39,7 @@ const OBJECT_OVERHEAD_BYTES: u64 = 16 << 10;
 /// A holder passes a message on only when it is complete. One of this length delays each hop by 2 ms at 1 Gbit/s.
 const MAX_WAN_FRAGMENT_BYTES: usize = 272 << 10;
 /// A longer upload is neither pushed nor split. Its reader gets it over the WAN nearly as fast as from its site's servers.
-const MAX_EAGER_BYTES: u64 = 64 << 20;
+pub const MAX_EAGER_BYTES: u64 = 64 << 20;
 /// The commit begins when the unacknowledged bytes take the uplink at most this many round trips. The acknowledgements of
 /// a chain take two, and the acceptors' requests need one to reach the holders.
 const DEPARTURE_ROUND_TRIP_COUNT: u32 = 3;
@@ -59,11 +59,11 @@ pub struct StreamState {
     /// Chunks that have reached their holders and are not announced yet. `None` if the upload is not announced.
     pub unannounced_ids: Option<Vec<ObjectId>>,
     pub is_closed: bool,
+    /// The bytes of all objects that have been handed to this stream.
+    pub sent_bytes: u64,
     sent_ids: HashSet<ObjectId>,
     /// The objects that have not reached their holders, and whether the uplink's window has admitted all of each.
-    pending_objects: BTreeMap<ObjectId, bool>,
-    /// The bytes of the body that have not been handed to this stream, if it compresses no better than the others.
-    remaining_bytes: u64,
+    pending_objects: BTreeMap<TreeRoot, bool>,
     failed_servers: BTreeSet<PeerId>,
     window: Window,
     /// Objects that wait for the memory budget. The upload takes no further one meanwhile.
@@ -80,7 +80,8 @@ pub struct UploadStream {
     pub id: UploadId,
     pub state: Mutex<StreamState>,
     is_striped: bool,
-    is_pushed: bool,
+    /// Whether the objects are pushed if they are striped, and whether the last ones are split.
+    is_eager: bool,
     attempt: UploadAttempt,
     /// Keeps the index pages on this peer, and each chunk until a holder has it.
     protection: Arc<Protection>,
@@ -117,7 +118,7 @@ impl UploadStream {
             pending_objects: BTreeMap::new(),
             unannounced_ids: is_announced.then(Vec::new),
             is_closed: false,
-            remaining_bytes: options.length.filter(|_| is_eager).unwrap_or(u64::MAX),
+            sent_bytes: 0,
             failed_servers: BTreeSet::new(),
             window: Window::new(&topology, MAX_WINDOW_BYTES),
             queued_count: 0,
@@ -131,7 +132,7 @@ impl UploadStream {
             id,
             state: Mutex::new(state),
             is_striped,
-            is_pushed: is_eager && is_striped,
+            is_eager,
             attempt: attempt.unwrap_or(UploadAttempt { id, is_resumed: false }),
             protection,
             changes: Event::new(),
@@ -162,7 +163,7 @@ impl UploadStream {
             .notify(receivers.iterate_peers(), &RenewUploadRequest { upload_id, is_complete });
     }
 
-    /// Starts to send `object`, as soon as the peer's memory budget allows.
+    /// Starts to send `object`, and to cache it if it is a chunk, as soon as the peer's memory budget allows.
     pub fn send_object(self: &Arc<Self>, object: TreeRoot, bytes: Bytes) {
         let (stream, length) = (self.clone(), bytes.len() as u64);
         // The request is a second copy of the object.
@@ -171,11 +172,11 @@ impl UploadStream {
         let remaining_bytes = {
             let mut state = self.state.lock();
             state.sent_ids.insert(object.id);
-            state.pending_objects.insert(object.id, false);
+            state.pending_objects.insert(object, false);
             state.window.record_start(length);
             state.queued_count += usize::from(reservation.is_none());
-            state.remaining_bytes = state.remaining_bytes.saturating_sub(length);
-            state.remaining_bytes
+            state.sent_bytes += length;
+            self.options.length.filter(|_| self.is_eager).unwrap_or(u64::MAX).saturating_sub(state.sent_bytes)
         };
         let split_length = self.compute_split_bytes().saturating_sub(remaining_bytes) as usize;
         self.block_service.environment.spawn(async move {
@@ -188,13 +189,16 @@ impl UploadStream {
                     reservation
                 }
             };
-            let result = stream.replicate_object(object.id, bytes, split_length).await;
+            // The holders have the chunk, so a full disk does not end the save.
+            let cache_copy = (object.height == 0).then(|| stream.block_service.store.put(object.id, bytes.clone()));
+            let (result, _) =
+                join(stream.replicate_object(object, bytes, split_length), OptionFuture::from(cache_copy)).await;
             if object.height == 0 {
                 stream.protection.remove(object.id);
             }
             let (mut state, now) = (stream.state.lock(), stream.block_service.environment.get_time());
             state.window.record_completion(length, now);
-            state.pending_objects.remove(&object.id);
+            state.pending_objects.remove(&object);
             if result.is_ok() {
                 state.last_success_time = now;
             }
@@ -234,7 +238,7 @@ impl UploadStream {
 
     /// Waits until the requests for receipts and the commit may follow the objects. Returns the holders, and the objects
     /// that have not reached them yet. At a slow site there are none.
-    pub async fn wait_for_departure(&self) -> Result<(Placement, Vec<ObjectId>), ContentError> {
+    pub async fn wait_for_departure(&self) -> Result<(Placement, Vec<TreeRoot>), ContentError> {
         let max_time = self.get_round_trip_time().unwrap_or_default() * DEPARTURE_ROUND_TRIP_COUNT;
         let max_bytes = (self.block_service.get_uplink_state().bytes_per_second as f64 * max_time.as_secs_f64()) as u64;
         self.wait_for_state(|state| {
@@ -270,8 +274,8 @@ impl UploadStream {
     /// Sends an object along its chain. A replacement holder fetches it from the others before it gives its receipt.
     ///
     /// Its last `split_length` bytes are [split](StoreRequest::is_split).
-    async fn replicate_object(&self, id: ObjectId, bytes: Bytes, split_length: usize) -> Result<(), ContentError> {
-        let environment = &self.block_service.environment;
+    async fn replicate_object(&self, object: TreeRoot, bytes: Bytes, split_length: usize) -> Result<(), ContentError> {
+        let (environment, id) = (&self.block_service.environment, object.id);
         let (mut first_failure_time, mut attempt_count) = (None, 0);
         loop {
             attempt_count += 1;
@@ -283,7 +287,7 @@ impl UploadStream {
             if self.attempt.is_resumed && self.is_exported(id, &chain).await {
                 return Ok(());
             }
-            let StoreReply { is_stored, failures } = self.send_in_fragments(&chain, id, &bytes, split_length).await;
+            let StoreReply { is_stored, failures } = self.send_in_fragments(&chain, object, &bytes, split_length).await;
             if (is_stored && failures.is_empty()) || self.state.lock().is_closed {
                 return Ok(());
             }
@@ -315,7 +319,7 @@ impl UploadStream {
     }
 
     /// Sends `object` along `chain` as the uplink's window admits it: whole within a building, and otherwise in fragments.
-    async fn send_in_fragments(&self, chain: &[PeerId], object_id: ObjectId, object: &Bytes, split_length: usize) -> StoreReply {
+    async fn send_in_fragments(&self, chain: &[PeerId], root: TreeRoot, object: &Bytes, split_length: usize) -> StoreReply {
         let (block_service, topology) = (&self.block_service, self.block_service.get_topology());
         let leaves_site = chain.iter().any(|&peer| !topology.is_local(peer));
         let _pending_bytes = leaves_site.then(|| block_service.add_pending_bytes(SizeClass::Long, object.len()));
@@ -323,7 +327,7 @@ impl UploadStream {
         let max_length = if is_distant { MAX_WAN_FRAGMENT_BYTES } else { usize::MAX };
         let max_length = max_length.min(block_service.get_max_fragment_length());
         let count = if leaves_site { object.len().div_ceil(max_length) } else { 1 };
-        let push = (self.is_pushed && is_distant)
+        let push = (self.is_eager && self.is_striped && is_distant)
             .then(|| StreamPush { file_key: self.options.file_key, holders: chain.to_vec() });
         let id = (count > 1).then(|| block_service.environment.generate_u64());
         let fragments = object.chunks(object.len().div_ceil(count));
@@ -340,7 +344,7 @@ impl UploadStream {
             replies.push(async move {
                 let permit = OptionFuture::from(permit).await;
                 if index + 1 == count {
-                    self.state.lock().pending_objects.insert(object_id, true);
+                    self.state.lock().pending_objects.insert(root, true);
                     self.changes.notify(usize::MAX);
                 }
                 self.send_fragment(request, permit).await
