@@ -200,8 +200,6 @@ pub struct FragmentRequest {
     pub priority: Priority,
     /// The servers to which the receiver relays the fragment.
     pub receivers: Vec<PeerId>,
-    /// Whether the receiver only relays it, and does not assemble the export.
-    pub is_relayed_only: bool,
     pub push: Option<FragmentPush>,
     pub bytes: Bytes,
 }

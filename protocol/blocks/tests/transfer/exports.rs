@@ -131,31 +131,3 @@ fn holders_fetch_the_objects_if_relayed_fragments_are_lost() {
     });
     cluster.save_file(WRITER, None, LENGTH);
 }
-
-/// Returns a drive with 3 servers at each site, and a laptop that has 40% of its site's rate.
-fn start_fast_sites() -> (Cluster, PeerId) {
-    let (cluster, laptop) = (Cluster::start_with(SITE_COUNT, 3, 1, |spec| spec.chunk_size = 1 << 20), PeerId(3));
-    cluster.simulation.set_uplink_state(laptop, UplinkState { bytes_per_second: 50_000_000, is_busy: false });
-    cluster.simulation.set_site_uplink_rate(125_000_000);
-    (cluster, laptop)
-}
-
-#[test]
-fn servers_of_a_faster_site_relay_a_save_in_one_round_trip() {
-    let (cluster, laptop) = start_fast_sites();
-    let (file, elapsed) = cluster.measure(cluster.get_peer(laptop).save_file(None, 800_000));
-    cluster.assert_replicated(laptop, &file.unwrap());
-    assert!(elapsed < WAN_ROUND_TRIP * 5 / 4, "took {elapsed:?}");
-    assert_eq!(cluster.get_peer(laptop).count_bytes("sent", "wan"), 0);
-}
-
-#[test]
-fn save_survives_the_pause_of_any_relay_at_its_own_site() {
-    for server in (0..3).map(PeerId) {
-        let (cluster, laptop) = start_fast_sites();
-        cluster.simulation.pause_peer(server);
-        let (file, elapsed) = cluster.measure(cluster.get_peer(laptop).save_file(None, 800_000));
-        cluster.assert_replicated(laptop, &file.unwrap());
-        assert!(elapsed < WAN_ROUND_TRIP * 9 / 2, "took {elapsed:?}");
-    }
-}

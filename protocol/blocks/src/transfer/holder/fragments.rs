@@ -17,7 +17,8 @@ use parking_lot::Mutex;
 
 use crate::transfer::BlockService;
 use crate::transfer::messages::{
-    AwaitedExport, ExportId, FragmentPosition, FragmentRequest, MAX_FRAGMENT_COUNT, MAX_RELAY_COUNT, MAX_REQUEST_ITEMS, StoreRequest,
+    AwaitedExport, ExportId, FragmentPosition, FragmentRequest, MAX_FRAGMENT_COUNT, MAX_RELAY_COUNT, MAX_REQUEST_ITEMS,
+    StoreRequest,
 };
 use crate::transfer::monitor::Tolerance;
 use crate::transfer::policy::MAX_MESSAGE_BYTES;
@@ -107,8 +108,7 @@ impl BlockService {
         if !is_bounded(request.position, &request.bytes) || !topology.is_server(self.environment.peer_id) {
             return;
         }
-        let (receivers, is_relayed_only) =
-            (std::mem::take(&mut request.receivers), std::mem::take(&mut request.is_relayed_only));
+        let receivers = std::mem::take(&mut request.receivers);
         let push = request.push.take_if(|push| !push.gateways.is_empty());
         if request.push.is_none() {
             // The transport drops bulk notifications behind a queue, and the holders need this one.
@@ -126,9 +126,6 @@ impl BlockService {
                 self.environment
                     .spawn(expiry.map(move |()| block_service.holder.imports.table.lock().remove_import(export_id)));
             }
-        }
-        if is_relayed_only {
-            return;
         }
         let Some(fragments) = table.lock().add_fragment(request.position, &request.bytes) else { return };
         // After an error the holder fetches the objects for its receipt, and reports what fails then.

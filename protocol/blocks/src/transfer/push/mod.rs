@@ -119,7 +119,7 @@ impl BlockService {
             let (push, bytes) = (Some(FragmentPush { gateways: Vec::new(), plan }), bytes.clone());
             self.send_fragment(
                 vec![gateway],
-                &FragmentRequest { position, priority: Priority::Bulk, receivers, is_relayed_only: false, push, bytes },
+                &FragmentRequest { position, priority: Priority::Bulk, receivers, push, bytes },
             );
         }
     }

@@ -9,7 +9,6 @@ use bytes::Bytes;
 use meshdrive_core::content::TreeRoot;
 use meshdrive_core::environment::{Priority, UplinkState};
 use meshdrive_core::ids::{ObjectId, PeerId};
-use meshdrive_core::roster::FAST_QUORUM_SIZE;
 use meshdrive_core::topology::Health;
 
 use super::export::{Export, FragmentState};
@@ -18,18 +17,15 @@ use super::{Upload, UploadOptions};
 use crate::transfer::messages::{AwaitedExport, FragmentPush, MAX_RELAY_COUNT, PushPlan, ReceiptRequest};
 use crate::transfer::metrics::sum_lengths;
 use crate::transfer::monitor::Tolerance;
+use crate::transfer::policy::MAX_MESSAGE_BYTES;
 use crate::transfer::policy::broadcast::{BroadcastPlan, PushEdge, select_subtree};
 use crate::transfer::policy::placement::{Assignment, Placement, is_in_share};
 use crate::transfer::policy::sources::Origin;
-use crate::transfer::policy::{MAX_MESSAGE_BYTES, MAX_SHORT_BYTES};
 
 /// Three more copies that each take this long cost as much time as the extra hop of an export.
 const MAX_DIRECT_COPY_TIME: Duration = Duration::from_millis(10);
 /// The same at a slow site, whose bytes may be metered.
 const MAX_SLOW_DIRECT_COPY_TIME: Duration = Duration::from_millis(2);
-/// The servers of the writer's site relay an export if a copy for each remote voter takes them at most this much longer
-/// than one copy takes the writer. The extra hop through remote relays takes half a round trip.
-const MAX_LOCAL_RELAY_DELAY: Duration = Duration::from_millis(20);
 /// Up to this duration the receivers report a silent relay early. A false report would repeat too much of a longer export.
 const MAX_WATCHED_EXPORT_TIME: Duration = Duration::from_millis(250);
 /// Objects of this length add little to a request, so an export would save nothing.
@@ -58,8 +54,6 @@ pub struct Delivery<'a> {
     /// Every server that may have some of the tree's objects.
     sources: Placement,
     uplink: UplinkState,
-    /// The servers of this site, if they are the fastest relays.
-    local_relays: Vec<PeerId>,
     pub schedule: Schedule,
     pub export: Option<Export>,
     /// The planned push, until the first requests have taken it along.
@@ -80,8 +74,7 @@ impl<'a> Delivery<'a> {
         for assignment in &upload.deliveries.lock().holders.assignments {
             sources.add_stripes(assignment.peer, assignment.stripes);
         }
-        let mut delivery = Self {
-            local_relays: Vec::new(),
+        Self {
             upload,
             root,
             objects,
@@ -91,34 +84,7 @@ impl<'a> Delivery<'a> {
             export: None,
             edges: None,
             completes_tree,
-        };
-        delivery.local_relays = delivery.find_local_relays().unwrap_or_default();
-        delivery
-    }
-
-    /// Returns this site's other servers, if together they send the copies much faster than this peer can.
-    fn find_local_relays(&self) -> Option<Vec<PeerId>> {
-        let (block_service, length) = (&self.upload.block_service, self.get_length());
-        let topology = block_service.get_topology();
-        let has_capacity =
-            self.schedule.is_eager && !self.uplink.is_busy && topology.is_well_connected(topology.local_peer);
-        (has_capacity && (MAX_SHORT_BYTES..=MAX_MESSAGE_BYTES).contains(&length)).then_some(())?;
-        let mut servers = topology.get_site_servers(topology.local_site).to_vec();
-        servers.retain(|&server| {
-            server != topology.local_peer && block_service.get_health(server, Tolerance::Low) == Health::Responsive
-        });
-        // A server counts as no faster than this peer.
-        let own_rate = self.uplink.bytes_per_second;
-        let bytes_per_second = block_service
-            .environment
-            .transport
-            .get_site_uplink_rate()?
-            .min(own_rate.saturating_mul(servers.len() as u64));
-        let relay_time =
-            UplinkState { bytes_per_second, ..self.uplink }.compute_transfer_time(length * FAST_QUORUM_SIZE);
-        let is_faster = bytes_per_second >= own_rate.saturating_mul(2)
-            && relay_time <= self.uplink.compute_transfer_time(length) + MAX_LOCAL_RELAY_DELAY;
-        (is_faster && block_service.get_wan_round_trip_time()? >= 2 * MAX_LOCAL_RELAY_DELAY).then_some(servers)
+        }
     }
 
     /// Names the servers of `assignments` to later holders as sources of the objects.
@@ -138,8 +104,7 @@ impl<'a> Delivery<'a> {
         let max_time = if is_well_connected { MAX_DIRECT_COPY_TIME } else { MAX_SLOW_DIRECT_COPY_TIME };
         let has_capacity =
             !self.schedule.is_import && !self.uplink.is_busy && self.uplink.compute_transfer_time(length) <= max_time;
-        (has_capacity && self.local_relays.is_empty())
-            || (length <= MAX_NEGLIGIBLE_BYTES && !self.schedule.queue.is_backlogged)
+        has_capacity || (length <= MAX_NEGLIGIBLE_BYTES && !self.schedule.queue.is_backlogged)
     }
 
     /// Returns a function that records that the server of `assignment` has the new objects of its share. A spare's
@@ -169,7 +134,6 @@ impl<'a> Delivery<'a> {
 
     /// Records that `peer` failed. The other receivers relay its fragments, and without any the export is abandoned.
     pub fn record_failure(&mut self, peer: PeerId) {
-        self.local_relays.retain(|&relay| relay != peer);
         let Some(mut export) = self.export.take() else { return };
         export.receivers.retain(|&receiver| receiver != peer);
         if !export.receivers.is_empty() {
@@ -269,12 +233,8 @@ impl<'a> Delivery<'a> {
         })
     }
 
-    /// Returns the local relays, or else the best of `receivers`, which is not empty. One of them keeps up with a slow
-    /// site, and fails less often.
+    /// Returns the best of `receivers`, which is not empty. One of them keeps up with a slow site, and fails less often.
     fn choose_relays(&self, receivers: &[PeerId]) -> Vec<PeerId> {
-        if !self.local_relays.is_empty() {
-            return self.local_relays.clone();
-        }
         let (block_service, topology) = (&self.upload.block_service, self.upload.block_service.get_topology());
         let own_rate = self.uplink.bytes_per_second;
         let get_rate = |server| {
@@ -306,7 +266,7 @@ impl<'a> Delivery<'a> {
         for &server in remote {
             match &relays {
                 _ if block_service.is_too_slow_for_push(server, self.get_length()) => plan.add_leaf(server),
-                Some(relays) => plan.add_relayed_seed(server, self.local_relays.is_empty() && *relays != [server]),
+                Some(relays) => plan.add_relayed_seed(server, *relays != [server]),
                 None => plan.add_seed(server),
             }
         }

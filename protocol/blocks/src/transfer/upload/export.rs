@@ -2,7 +2,6 @@
 //!
 //! The copy is cut into fragments. Each goes to one of the holders, its *relay*, which passes it to the others at once.
 //! So the last holder has the objects one hop after the last byte has left, and no relay sends more than one copy.
-//! If the site is faster than the writer, its own servers are the relays, which saves that hop.
 
 use bytes::Bytes;
 use meshdrive_core::codec::encode;
@@ -104,8 +103,7 @@ impl Export {
         fragment.state = FragmentState::Sent;
         let receivers = self.receivers.iter().copied().filter(|&receiver| receiver != fragment.relay).collect();
         let (priority, push, bytes) = (self.priority, self.push.clone(), fragment.bytes.clone());
-        let is_relayed_only = !self.receivers.contains(&fragment.relay);
-        Some((fragment.relay, FragmentRequest { position, priority, receivers, is_relayed_only, push, bytes }))
+        Some((fragment.relay, FragmentRequest { position, priority, receivers, push, bytes }))
     }
 
     /// Gives the fragment at `position` its next `state`, unless another server than `relay` has it assigned by now.

@@ -419,7 +419,8 @@ impl Upload {
                 let is_delivered = self.body_reservations.lock().is_none();
                 // The rest of a new body probably compresses as badly as this chunk, so its stream begins at once.
                 let is_incompressible = self.options.base.is_none() && bytes.len() as u64 >= self.get_chunk_size();
-                let expected_length = self.options.length.filter(|_| is_incompressible).unwrap_or(0).max(*length as u64);
+                let expected_length =
+                    self.options.length.filter(|_| is_incompressible).unwrap_or(0).max(*length as u64);
                 if is_delivered || (objects.len() < MAX_REQUEST_ITEMS && self.admit_inline(expected_length)) {
                     objects.insert(object, Some(bytes));
                     return Ok(None);

@@ -144,7 +144,8 @@ impl<'a> ReceiptCollector<'a> {
         let page_ids = Vec::from_iter(pages.iter().map(|page| page.id));
         let pages = self.block_service.read_objects(&page_ids, usize::MAX).await;
         let carried_bytes = (sum_lengths(&pages) * self.placement.assignments.len()) as u64;
-        let is_early = !pending_objects.is_empty() && carried_bytes <= stream.state.lock().sent_bytes / CARRIED_PAGE_DIVISOR;
+        let is_early =
+            !pending_objects.is_empty() && carried_bytes <= stream.state.lock().sent_bytes / CARRIED_PAGE_DIVISOR;
         // A server that has begun to drain, or was replaced, still supplies what was streamed to it.
         let add_receivers = |delivery: &mut Delivery| delivery.add_sources(&stream.state.lock().receivers.assignments);
         add_receivers(&mut self.delivery);

@@ -25,10 +25,10 @@ use crate::transfer::messages::{
     FragmentPosition, RenewUploadRequest, StoreFailure, StoreReply, StoreRequest, StreamPush, UploadId,
 };
 use crate::transfer::monitor::Tolerance;
-use crate::transfer::policy::{is_inline_length, is_long_transfer};
 use crate::transfer::policy::placement::{Placement, Planner};
 use crate::transfer::policy::sources::Origin;
 use crate::transfer::policy::window::Window;
+use crate::transfer::policy::{is_inline_length, is_long_transfer};
 use crate::transfer::uplink_queue::{SizeClass, UplinkPermit};
 
 /// The most unacknowledged bytes of one upload.
@@ -319,7 +319,13 @@ impl UploadStream {
     }
 
     /// Sends `object` along `chain` as the uplink's window admits it: whole within a building, and otherwise in fragments.
-    async fn send_in_fragments(&self, chain: &[PeerId], root: TreeRoot, object: &Bytes, split_length: usize) -> StoreReply {
+    async fn send_in_fragments(
+        &self,
+        chain: &[PeerId],
+        root: TreeRoot,
+        object: &Bytes,
+        split_length: usize,
+    ) -> StoreReply {
         let (block_service, topology) = (&self.block_service, self.block_service.get_topology());
         let leaves_site = chain.iter().any(|&peer| !topology.is_local(peer));
         let _pending_bytes = leaves_site.then(|| block_service.add_pending_bytes(SizeClass::Long, object.len()));
@@ -338,7 +344,8 @@ impl UploadStream {
             let (position, bytes) = (id.map(|id| FragmentPosition { id, index, count }), object.slice_ref(bytes));
             let permit = leaves_site.then(|| block_service.request_uplink(SizeClass::Long, bytes.len()));
             remaining_length -= bytes.len();
-            let (push, is_split) = (push.clone(), has_local_holder && remaining_length + bytes.len() / 2 < split_length);
+            let (push, is_split) =
+                (push.clone(), has_local_holder && remaining_length + bytes.len() / 2 < split_length);
             let (upload_id, chain) = (self.attempt.id, chain.to_vec());
             let request = StoreRequest { upload_id, chain, position, push, is_split, bytes };
             replies.push(async move {
