@@ -127,7 +127,14 @@ impl OffSiteTransfer {
             let permit = block_service.request_uplink(class, bytes.len()).await;
             let (position, bytes) =
                 ((count > 1).then_some(FragmentPosition { id, index, count }), object.slice_ref(bytes));
-            let request = StoreRequest { upload_id: self.upload_id, chain: vec![self.target], position, bytes };
+            let request = StoreRequest {
+                upload_id: self.upload_id,
+                chain: vec![self.target],
+                position,
+                push: None,
+                is_split: false,
+                bytes,
+            };
             let reply = block_service.send_along_chain(&request).await;
             drop(permit);
             reply

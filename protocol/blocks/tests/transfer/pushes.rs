@@ -68,6 +68,20 @@ fn long_export_is_at_thirty_sites_with_its_receipts_and_no_site_sends_two_copies
 }
 
 #[test]
+fn servers_of_the_voters_sites_share_the_push_to_thirty_sites() {
+    const LENGTH: usize = 64 << 10;
+    let cluster = Cluster::start(30, 4, 1);
+    let (writer, voters) = (cluster.get_peer(PeerId(4)), Vec::from_iter((1..6).map(|site| PeerId(site * 5))));
+    let mut save = PendingSave::begin_with_voters(writer, None, LENGTH, voters);
+    cluster.run(save.add_bytes(LENGTH)).unwrap();
+    cluster.run(save.finish(writer)).unwrap();
+    cluster.run_for(WAN_ROUND_TRIP / 10);
+    assert!((1..30).all(|site| cluster.count_wan_bytes(site, "received") / LENGTH == 2));
+    // Five servers alone would send 11 copies each.
+    cluster.peers.iter().for_each(|peer| assert_copies(peer.count_sent_bytes(), LENGTH, 6.1));
+}
+
+#[test]
 fn short_save_reaches_each_site_with_any_server_paused() {
     for server in (0..u32::from(SITE_COUNT) * 3).filter(|index| index % 3 < 2) {
         let cluster = Cluster::start(SITE_COUNT, 2, 1);

@@ -120,7 +120,9 @@ mod tests {
 
     #[test]
     fn only_a_field_that_is_nearly_all_of_a_long_message_shares_its_memory() {
-        for (lengths, expected) in [([1 << 20, 100], [true, false]), ([1 << 20; 2], [false; 2]), ([1000, 0], [false; 2])] {
+        for (lengths, expected) in
+            [([1 << 20, 100], [true, false]), ([1 << 20; 2], [false; 2]), ([1000, 0], [false; 2])]
+        {
             let message = Bytes::from(encode(&lengths.map(|length| Bytes::from(vec![7; length]))));
             let fields = decode_reply::<[&[u8]; 2]>(&message).unwrap().map(|field| share_bytes(&message, field));
             assert_eq!(fields.each_ref().map(Bytes::len), lengths);

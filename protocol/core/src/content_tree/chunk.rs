@@ -58,7 +58,12 @@ pub fn encrypt_chunk(plaintext: Vec<u8>, key: SecretKey) -> (Tree, Bytes) {
 /// `base` then fetches less than twice as much.
 ///
 /// It tries up to [`MAX_KEY_COUNT`] keys, until the object is in one of `stripes`.
-pub fn encrypt_changed_chunk(plaintext: Vec<u8>, base: Option<&DecodedChunk>, key_source: KeySource, stripes: StripeSet) -> (Tree, Bytes) {
+pub fn encrypt_changed_chunk(
+    plaintext: Vec<u8>,
+    base: Option<&DecodedChunk>,
+    key_source: KeySource,
+    stripes: StripeSet,
+) -> (Tree, Bytes) {
     let size = plaintext.len();
     // A gain of under 1/64 is not worth each reader's decompression.
     let compress_if_shorter =

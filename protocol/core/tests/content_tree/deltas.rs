@@ -28,8 +28,12 @@ fn save_whole_file(file: &mut TestFile, content: Vec<u8>, is_size_known: bool) -
             Cut::Reused(chunk) => chunk,
             Cut::Changed(length, base) => {
                 let plaintext = remaining[..length].to_vec();
-                let (chunk, object) =
-                    encrypt_changed_chunk(plaintext, base.as_deref(), KeySource::Unique(store.generate_key()), meshdrive_core::content::StripeSet::ALL);
+                let (chunk, object) = encrypt_changed_chunk(
+                    plaintext,
+                    base.as_deref(),
+                    KeySource::Unique(store.generate_key()),
+                    meshdrive_core::content::StripeSet::ALL,
+                );
                 store.objects.lock().insert(chunk.root, object);
                 chunk
             }

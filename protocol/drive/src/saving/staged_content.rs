@@ -92,7 +92,14 @@ impl StagedContent {
             proposed_slot: 0,
             build: None,
         };
-        Self { environment, state: Arc::new(Mutex::new(state)), follower: None, has_voters: false, may_precede_receipts: false, is_contended }
+        Self {
+            environment,
+            state: Arc::new(Mutex::new(state)),
+            follower: None,
+            has_voters: false,
+            may_precede_receipts: false,
+            is_contended,
+        }
     }
 
     /// Starts to build the content for these inputs in the background, unless a usable build exists.

@@ -48,7 +48,8 @@ impl FibreDrive {
     fn start() -> Self {
         let (simulation, chunk_size, cache_sizes) = (Simulation::new(1), 1 << 20, &CACHE_SIZES[1..]);
         let (site_count, laptop_count) = (SITE_COUNT, SITE_COUNT);
-        let topology = Topology { site_count, laptop_count, chunk_size, cache_sizes, ..build_topology(SERVER_COUNT, 2) };
+        let topology =
+            Topology { site_count, laptop_count, chunk_size, cache_sizes, ..build_topology(SERVER_COUNT, 2) };
         let cluster = start_topology(&simulation, topology);
         separate_sites(&simulation, &cluster);
         let state = UplinkState { bytes_per_second: PEER_BYTES_PER_SECOND, is_busy: false };
@@ -91,7 +92,9 @@ impl FibreDrive {
     fn save_file(&self, path: &str, body: Bytes) -> Duration {
         let (writer, start_time) = (self.cluster.get_services(WRITER).unwrap(), self.simulation.get_time());
         let path = parse_path(path);
-        self.simulation.block_on(writer.write_file(&path, WriteMode::Replace, body.into(), Default::default())).unwrap();
+        self.simulation
+            .block_on(writer.write_file(&path, WriteMode::Replace, body.into(), Default::default()))
+            .unwrap();
         self.simulation.get_time() - start_time
     }
 

@@ -15,6 +15,12 @@ const ASSUMED_WAN_LATENCY: Duration = Duration::from_millis(30);
 /// A save up to this length goes to a second server of each site as well, so that no single failure delays a reader.
 const MAX_DUPLICATED_BYTES: usize = 72 << 10;
 
+/// A longer export is pushed fragment by fragment. A tree of whole copies would end long after the commit.
+pub const MAX_WHOLE_PUSH_BYTES: usize = 256 << 10;
+
+/// If a seed would send more copies than this, the other servers of its site share them. That costs only a hop on the LAN.
+const MAX_UNSHARED_COPY_COUNT: usize = 4;
+
 /// One transfer of a push. An edge comes after the edge that reaches its sender.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PushEdge {
@@ -131,7 +137,19 @@ impl<'a> BroadcastPlan<'a> {
             servers
         };
         let servers_by_site: Vec<Vec<PeerId>> = sites.iter().map(rank_servers).collect();
-        for rank in 0..if self.length <= MAX_DUPLICATED_BYTES { 2 } else { 1 } {
+        let rank_count = if self.length <= MAX_DUPLICATED_BYTES { 2 } else { 1 };
+        let receivers = servers_by_site.iter().flat_map(|servers| servers.iter().take(rank_count));
+        let copy_count = receivers.filter(|server| !reached.contains(server)).count();
+        let is_shared =
+            copy_count > self.senders.len() * MAX_UNSHARED_COPY_COUNT && self.length <= MAX_WHOLE_PUSH_BYTES;
+        if is_shared {
+            // A gateway or a substitute gets its copy from another site.
+            let others = servers_by_site.iter().flat_map(|servers| servers.iter().skip(rank_count)).copied();
+            let helpers =
+                others.filter(|&server| !reached.contains(&server) && get_health(server) == Health::Responsive);
+            self.add_helpers(helpers);
+        }
+        for rank in 0..rank_count {
             let edge_count = self.edges.len();
             let servers = servers_by_site.iter().filter_map(|servers| servers.get(rank).copied());
             for server in servers.filter(|server| !reached.contains(server)) {
@@ -141,8 +159,26 @@ impl<'a> BroadcastPlan<'a> {
             let is_unused = |&(_, server): &_| {
                 reached.contains(&server) && self.edges[edge_count..].iter().all(|edge| edge.sender != server)
             };
-            if self.senders.iter().any(is_unused) {
+            if !is_shared && self.senders.iter().any(is_unused) {
                 self.senders.retain(is_unused);
+            }
+        }
+    }
+
+    /// Makes those of `servers` senders that share a site with a seed, up to [`MAX_UNSHARED_COPY_COUNT`] for each.
+    fn add_helpers(&mut self, servers: impl Iterator<Item = PeerId> + Clone) {
+        let (topology, transfer_time) = (self.topology, self.get_transfer_time());
+        let get_site = |peer| topology.roster.get_peer(peer).map(|peer| peer.site);
+        // The seed that the writer serves first would otherwise send the most copies of every save in its directory.
+        self.senders.iter_mut().for_each(|(free_at, _)| *free_at = self.writer_free_at + ASSUMED_WAN_LATENCY);
+        for index in 0..self.senders.len() {
+            let sender = self.senders[index].1;
+            let is_free = |server: &PeerId| self.edges.iter().all(|edge| edge.receiver != *server);
+            let neighbors = servers.clone().filter(|&server| get_site(server) == get_site(sender)).filter(is_free);
+            for receiver in Vec::from_iter(neighbors.take(MAX_UNSHARED_COPY_COUNT)) {
+                self.senders[index].0 += transfer_time;
+                self.senders.push((self.senders[index].0, receiver));
+                self.edges.push(PushEdge { sender, receiver, priority: select_push_priority(self.length) });
             }
         }
     }

@@ -18,7 +18,7 @@ use crate::transfer::messages::{AwaitedExport, FragmentPush, MAX_RELAY_COUNT, Pu
 use crate::transfer::metrics::sum_lengths;
 use crate::transfer::monitor::Tolerance;
 use crate::transfer::policy::MAX_MESSAGE_BYTES;
-use crate::transfer::policy::broadcast::{BroadcastPlan, PushEdge, select_subtree};
+use crate::transfer::policy::broadcast::{BroadcastPlan, MAX_WHOLE_PUSH_BYTES, PushEdge, select_subtree};
 use crate::transfer::policy::placement::{Assignment, Placement, is_in_share};
 use crate::transfer::policy::sources::Origin;
 
@@ -32,9 +32,6 @@ const MAX_WATCHED_EXPORT_TIME: Duration = Duration::from_millis(250);
 const MAX_NEGLIGIBLE_BYTES: usize = 512;
 /// The writer's site starts pushes only if a copy for every site takes less than this.
 const MAX_LOCAL_PUSH_TIME: Duration = Duration::from_millis(10);
-
-/// A longer export is pushed fragment by fragment. A tree of whole copies would end long after the commit.
-const MAX_WHOLE_PUSH_BYTES: usize = 256 << 10;
 
 /// What earlier attempts of one upload have delivered, and a later one need not send again.
 #[derive(Default)]
