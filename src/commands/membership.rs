@@ -253,9 +253,14 @@ async fn wait_for_rotation(
         never = report_problems(session), if session.format == OutputFormat::Text => never,
     };
     match result {
-        Err(DriveError::OutcomeUnknown) => result.context(
-            "the change is not confirmed; once recorded it completes by itself: see `meshdrive status`, or repeat the command",
-        ),
+        Err(DriveError::OutcomeUnknown) => {
+            let problems = session.drive.get_status().await.map(|status| status.problems).unwrap_or_default();
+            let cutover = problems.iter().find(|problem| problem.code == "cutover_pending");
+            let cause = cutover.map(|problem| format!(". {} {}", problem.detail, problem.remedy)).unwrap_or_default();
+            result.context(format!(
+                "the change is not confirmed; once recorded it completes by itself: see `meshdrive status`, or repeat the command{cause}"
+            ))
+        }
         result => Ok(result?),
     }
 }

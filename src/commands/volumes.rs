@@ -11,7 +11,7 @@ use super::administration::retry_change;
 use crate::session::Session;
 
 /// How often `--wait` asks the peer.
-const POLL_INTERVAL: Duration = Duration::from_millis(250);
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(Subcommand)]
 pub enum VolumeCommand {
@@ -82,8 +82,13 @@ pub async fn run_volume_command(session: &Session, command: VolumeCommand) -> Re
     })?)
 }
 
+async fn has_all_content(session: &Session, name: &str) -> Result<bool> {
+    let volumes = session.drive.get_status().await?.volumes;
+    Ok(volumes.iter().any(|volume| volume.path.as_str() == name && volume.incomplete_version_count == Some(0)))
+}
+
 async fn wait_for_move(session: &Session, mut volume: VolumeInfo) -> Result<VolumeInfo> {
-    while !volume.settled {
+    while !volume.settled || !has_all_content(session, &volume.name).await? {
         tokio::time::sleep(POLL_INTERVAL).await;
         let current = session.drive.list_volumes().await?.into_iter().find(|other| other.name == volume.name);
         volume = current.ok_or_else(|| anyhow::anyhow!("volume {:?} was deleted during its move", volume.name))?;

@@ -16,3 +16,4 @@ mod restored_servers;
 mod secrecy;
 mod stored_data;
 mod support;
+mod volumes;

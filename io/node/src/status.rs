@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::OptionFuture;
 use meshdrive_blocks::repair::ReplicaSurvey;
-use meshdrive_consensus::membership::{create_problem, format_peer_names};
+use meshdrive_consensus::membership::{create_problem, describe_volume, format_peer_names};
 use meshdrive_core::content::REPLICA_COUNT;
 use meshdrive_core::ids::{PeerId, ShardId, SiteId};
 use meshdrive_core::interface::{Problem, SiteStatus, Status, VolumeStatus};
@@ -89,8 +89,12 @@ impl Node {
         // Clients poll the status while a whole drive starts, which would overload the server that has the totals.
         let totals = OptionFuture::from(self.check_catch_up().is_none().then(|| self.usage.get_totals()));
         // These wait for other servers, so they precede the local checks.
-        let (ReplicaSurvey { problems: replica_problems, full_peers, homes }, totals, ()) =
-            tokio::join!(self.repair.survey_replicas(), totals, self.membership.poll_restarted_acceptors());
+        let (ReplicaSurvey { problems: replica_problems, full_peers, homes }, totals, (), ()) = tokio::join!(
+            self.repair.survey_replicas(),
+            totals,
+            self.membership.poll_restarted_acceptors(),
+            self.membership.poll_home_key_versions()
+        );
         let undone_saves = self.resaver.describe_problem().await;
         self.membership.poll_undone_changes();
         let roster = self.roster.get_roster();
@@ -102,7 +106,7 @@ impl Node {
             ready = false;
         }
         let mut volumes = self.describe_volumes(&roster, ready, &full_peers);
-        for (row, volume) in volumes.iter_mut().zip(roster.iterate_volumes()) {
+        for (volume, row) in roster.iterate_volumes().zip(&mut volumes) {
             homes.get(&volume.id).inspect(|report| report.fill_status(row));
         }
         problems.extend(check_homes(&volumes));
@@ -178,13 +182,15 @@ impl Node {
         };
         let has_holders = count_hosts(roster.iterate_servers().filter(is_holder)) >= REPLICA_COUNT;
         let can_save = |shard| has_holders && !stalled_shards.contains(&shard) && !self.membership.is_removed();
-        let describe_volume = |volume: &Volume| VolumeStatus {
+        let build_row = |volume: &Volume| VolumeStatus {
             path: volume.name.parse().unwrap_or_default(),
             site: volume.home.map(|home| roster.sites[usize::from(home.site.0)].name.clone()),
             available: volume.home.map_or(is_ready, |home| can_save(home.shard)),
+            key_version: volume.home.map(|home| self.membership.get_home_key_version(home.shard)),
+            tolerated_failure_count: describe_volume(roster, volume).tolerated_failure_count,
             ..VolumeStatus::default()
         };
-        roster.iterate_volumes().map(describe_volume).collect()
+        roster.iterate_volumes().map(build_row).collect()
     }
 
     fn list_catching_up_shards(&self) -> BTreeSet<ShardId> {

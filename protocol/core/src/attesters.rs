@@ -10,9 +10,9 @@ use crate::roster::Roster;
 pub struct AttesterTable {
     /// For each shard, the last generation in which an acceptor does not attest, and that acceptor.
     pub suspensions: BTreeMap<ShardId, (Generation, PeerId)>,
-    /// The version of the last roster that has begun an epoch, or 0.
+    /// The version of the last roster that has begun an epoch in a hash shard, or 0.
     pub epoch_version: RosterVersion,
-    /// The newest generation of each file shard before that record.
+    /// The newest generation of each hash shard before that record. A home has one shard, which its own epoch stops.
     pub generations_before_epoch: Vec<Generation>,
 }
 

@@ -122,7 +122,7 @@ impl SignedRecord {
 impl CertifiedRecord {
     /// Returns the epoch of the certificate, provided that it is valid under `roster`.
     pub fn get_epoch(&self, roster: &Roster) -> EpochId {
-        roster.get_vote_epoch(self.log, self.ballot.generation)
+        roster.get_ballot_epoch(roster.get_log_shard(self.log), self.ballot)
     }
 
     /// Gives each voter among the holders of `content` the boot ID under which it voted, if this record adds `content`.

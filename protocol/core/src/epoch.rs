@@ -2,6 +2,8 @@
 //!
 //! Within one epoch, all heads of a log are on one hash chain, so slots and versions order them. Across epochs they
 //! do not: a restore can undo records, whose slots and versions are then used again.
+//!
+//! A roster record begins an epoch with a generation. A home that is cut off begins a *local* one within its generation.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -9,10 +11,10 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::ids::{BootId, Generation, PeerId, RosterVersion, ShardId};
-use crate::volumes::Scope;
+use crate::codec::{hash_value, truncate_hash};
+use crate::ids::{Ballot, BootId, Generation, PeerId, RosterVersion, ShardId};
 
-/// Identifies an epoch. It is a hash of the record that begins the epoch, since a restore would repeat a counter.
+/// Identifies an epoch. It is random or a hash of the record that begins the epoch, since a restore would repeat a counter.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct EpochId(pub u64);
 
@@ -21,6 +23,27 @@ impl EpochId {
     pub const INITIAL: Self = Self(0);
     /// Stands for the state of a peer that has left a roster branch, and has entered no epoch since.
     pub const DISCARDED: Self = Self(u64::MAX);
+
+    /// Returns the ID of a local epoch, given a random `tag`.
+    pub fn from_local_tag(tag: u32) -> Self {
+        Self(tag.max(1).into())
+    }
+
+    /// Returns whether the acceptors of a home have begun this epoch without the roster log.
+    pub fn is_local(self) -> bool {
+        self != Self::INITIAL && self.0 <= u32::MAX.into()
+    }
+
+    /// Returns `ballot` for use in this epoch of a home. The upper half of its nonce is the ID of a local epoch, or 0.
+    pub fn tag_ballot(self, ballot: Ballot) -> Ballot {
+        let tag = if self.is_local() { self.0 } else { 0 };
+        Ballot { nonce: tag << u32::BITS | ballot.nonce & u64::from(u32::MAX), ..ballot }
+    }
+
+    /// Returns the local epoch that [`Self::tag_ballot`] has named in `ballot`, which belongs to a home.
+    pub fn from_home_ballot(ballot: Ballot) -> Option<Self> {
+        Some(Self(ballot.nonce >> u32::BITS)).filter(|id| id.is_local())
+    }
 }
 
 impl fmt::Display for EpochId {
@@ -37,11 +60,9 @@ impl std::str::FromStr for EpochId {
     }
 }
 
-/// The decision to begin an epoch in some shards of one scope. The other shards keep their epochs, and keep running.
+/// The decision to begin an epoch in some shards. The other shards keep their epochs, and keep running.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct EpochPlan {
-    /// The scope of all `shards`.
-    pub scope: Scope,
     /// The boot ID of each participant, in ascending order of peer IDs.
     pub boot_ids: Vec<(PeerId, BootId)>,
     /// Each shard with its participants: the servers whose states are merged.
@@ -53,10 +74,12 @@ pub struct EpochPlan {
 pub struct Epoch {
     /// Shared by all shards that one record has named.
     pub id: EpochId,
-    /// The version of the first roster that has this epoch.
+    /// The version of the first roster that has this epoch, or that of the peer that has begun a local one.
     pub roster_version: RosterVersion,
     /// The generation that the epoch begins with.
     pub first_generation: Generation,
+    /// Orders the local epochs of one generation, from 1. It is 0 for an epoch that a roster record has begun.
+    pub sequence: u32,
     /// The servers whose states it merges, each with the boot ID under which it must be read.
     pub participants: Arc<[(PeerId, BootId)]>,
 }
@@ -66,6 +89,7 @@ pub struct Epoch {
 pub struct EpochTable {
     /// The epochs after the initial one, oldest first.
     shards: BTreeMap<ShardId, Vec<Epoch>>,
+    local_digest: u64,
 }
 
 impl EpochTable {
@@ -89,15 +113,26 @@ impl EpochTable {
         self.get_newest_epoch(shard).map_or(0, |epoch| epoch.first_generation)
     }
 
-    /// Returns the ID of the epoch that `generation` of `shard` belongs to.
+    /// Returns a digest of the set of local epochs. It is 0 if there are none.
+    pub fn get_local_digest(&self) -> u64 {
+        self.local_digest
+    }
+
+    /// Like [`Self::find_id`], but ignores local epochs.
+    pub fn find_roster_id(&self, shard: ShardId, generation: Generation) -> EpochId {
+        let epoch = self.list_epochs(shard).iter().rfind(|it| !it.id.is_local() && it.first_generation <= generation);
+        epoch.map_or(EpochId::INITIAL, |epoch| epoch.id)
+    }
+
+    /// Returns the ID of the last epoch in which `generation` of `shard` has voted or may vote.
     pub fn find_id(&self, shard: ShardId, generation: Generation) -> EpochId {
         let epoch = self.list_epochs(shard).iter().rfind(|epoch| epoch.first_generation <= generation);
         epoch.map_or(EpochId::INITIAL, |epoch| epoch.id)
     }
 
-    /// Returns the ID of the epoch that was the newest of `shard` in roster `version`.
+    /// Returns the ID of the epoch that was the newest of `shard` in roster `version`, without local epochs.
     pub fn find_id_at(&self, shard: ShardId, version: RosterVersion) -> EpochId {
-        let epoch = self.list_epochs(shard).iter().rfind(|epoch| epoch.roster_version <= version);
+        let epoch = self.list_epochs(shard).iter().rfind(|it| !it.id.is_local() && it.roster_version <= version);
         epoch.map_or(EpochId::INITIAL, |epoch| epoch.id)
     }
 
@@ -107,8 +142,13 @@ impl EpochTable {
         index.map(|index| index + 1).or((id == EpochId::INITIAL).then_some(0))
     }
 
-    /// Makes `epoch` the newest of `shard`.
+    /// Adds `epoch` to those of `shard`. Only a local one can be older than one of them.
     pub fn add_epoch(&mut self, shard: ShardId, epoch: Epoch) {
-        self.shards.entry(shard).or_default().push(epoch);
+        if epoch.id.is_local() {
+            self.local_digest ^= u64::from_le_bytes(truncate_hash(hash_value("local epoch id", &(shard, epoch.id))));
+        }
+        let get_rank = |epoch: &Epoch| (epoch.first_generation, epoch.sequence, epoch.id);
+        let epochs = self.shards.entry(shard).or_default();
+        epochs.insert(epochs.partition_point(|other| get_rank(other) < get_rank(&epoch)), epoch);
     }
 }

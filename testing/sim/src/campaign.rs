@@ -7,8 +7,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use meshdrive_sim::{
-    Rule, Statistics, Violation, has_profile, is_placement_schedule, is_resave_schedule, is_restore_schedule,
-    run_schedule,
+    Rule, Statistics, Violation, has_profile, is_home_restore_schedule, is_placement_schedule, is_resave_schedule,
+    is_restore_schedule, run_schedule,
 };
 use parking_lot::Mutex;
 
@@ -41,6 +41,9 @@ pub struct CampaignOptions {
     /// Skips the seeds that do not restore most servers from backups.
     #[arg(long)]
     pub only_restores: bool,
+    /// Skips the seeds that do not restart and restore the servers of a home during outages.
+    #[arg(long, conflicts_with = "only_restores")]
+    pub only_home_restores: bool,
     /// Skips the seeds that do not check the repetition of undone saves and revocations.
     #[arg(long, conflicts_with = "only_restores")]
     pub only_resaves: bool,
@@ -83,6 +86,7 @@ pub fn run_campaign(options: &CampaignOptions) -> anyhow::Result<bool> {
         for _ in 0..thread_count.get() {
             let seeds =
                 std::iter::from_fn(take_seed).filter(|&seed| !options.only_restores || is_restore_schedule(seed));
+            let seeds = seeds.filter(|&seed| !options.only_home_restores || is_home_restore_schedule(seed));
             let seeds = seeds.filter(|&seed| !options.only_resaves || is_resave_schedule(seed));
             let seeds = seeds.filter(|&seed| options.profile.as_ref().is_none_or(|name| has_profile(seed, name)));
             let seeds = seeds.filter(|&seed| !options.only_placements || is_placement_schedule(seed));

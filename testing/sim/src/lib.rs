@@ -50,6 +50,8 @@ const BATCH_SCHEDULE_INTERVAL: u64 = 64;
 const COLLECTION_SCHEDULE_INTERVAL: u64 = 24;
 /// One seed in this many selects a schedule of `restores` in which records are collected.
 const COLLECTING_RESTORE_INTERVAL: u64 = RESTORE_SCHEDULE_INTERVAL * 8;
+/// One seed in this many selects a schedule of `restores` in a home that is often cut off.
+const HOME_RESTORE_INTERVAL: u64 = 128;
 
 /// The services of one run of one peer.
 struct Services {
@@ -81,6 +83,11 @@ pub fn is_restore_schedule(seed: u64) -> bool {
     seed % RESTORE_SCHEDULE_INTERVAL == RESTORE_SCHEDULE_INTERVAL - 1
 }
 
+/// Returns whether `seed` selects a schedule that restarts and restores the servers of a home during outages.
+pub fn is_home_restore_schedule(seed: u64) -> bool {
+    seed % HOME_RESTORE_INTERVAL == 43
+}
+
 /// Returns whether `seed` selects a schedule in which peers repeat what a restore has undone.
 pub fn is_resave_schedule(seed: u64) -> bool {
     seed % RESAVE_SCHEDULE_INTERVAL == 1
@@ -89,6 +96,7 @@ pub fn is_resave_schedule(seed: u64) -> bool {
 /// Returns whether `seed` selects a schedule with the profile `name`.
 pub fn has_profile(seed: u64, name: &str) -> bool {
     !is_restore_schedule(seed)
+        && !is_home_restore_schedule(seed)
         && !is_resave_schedule(seed)
         && !is_placement_schedule(seed)
         && Plan::generate(&Simulation::new(seed), select_profiles(seed)).profile.name == name
@@ -126,8 +134,7 @@ fn run_fault_schedule(simulation: &Simulation, profiles: &[&'static Profile]) ->
 }
 
 /// Like [`run_fault_schedule`]. The number of events stands in for the hash.
-fn run_restore_schedule(simulation: &Simulation, collects_records: bool) -> (Arc<Checker>, u64) {
-    let plan = restores::generate_plan(simulation, collects_records);
+fn run_restore_schedule(simulation: &Simulation, plan: Plan) -> (Arc<Checker>, u64) {
     let (cluster, history) = Cluster::start_for_restores(simulation.get_world(), plan);
     run_until_violation(simulation, &cluster.checker, restores::run_phases(&cluster, &history));
     (cluster.checker.clone(), simulation.get_event_count())
@@ -157,7 +164,13 @@ fn run_until_violation(simulation: &Simulation, checker: &Checker, phases: impl 
 pub fn run_schedule(seed: u64) -> Report {
     let simulation = Simulation::new(seed);
     let (checker, trace_hash) = match is_restore_schedule(seed) {
-        true => run_restore_schedule(&simulation, (seed + 1).is_multiple_of(COLLECTING_RESTORE_INTERVAL)),
+        true => {
+            let collects_records = (seed + 1).is_multiple_of(COLLECTING_RESTORE_INTERVAL);
+            run_restore_schedule(&simulation, restores::generate_plan(&simulation, collects_records))
+        }
+        false if is_home_restore_schedule(seed) => {
+            run_restore_schedule(&simulation, restores::generate_home_plan(&simulation))
+        }
         false if is_resave_schedule(seed) => run_resave_schedule(&simulation),
         false if is_placement_schedule(seed) => run_placement_schedule(&simulation),
         false => run_fault_schedule(&simulation, select_profiles(seed)),

@@ -73,9 +73,10 @@ impl Observer {
     }
 
     fn observe_fast_answer(&self, request: &[u8], reply: &[u8]) {
-        let Envelope { shard, generation, roster, body: FastAccept { prepare, proposal, .. } } =
+        let Envelope { shard, generation, epoch, roster, body: FastAccept { prepare, proposal, .. } } =
             decode_message(request);
-        let (request, ballot) = (Envelope { shard, generation, roster, body: prepare }, Ballot::get_fast(generation));
+        let (request, ballot) =
+            (Envelope { shard, generation, epoch, roster, body: prepare }, Ballot::get_fast(generation));
         let mut response: Response<LogView> = decode_message(reply);
         response.result.iter_mut().for_each(|(_, view)| view.restore_vote(generation, &proposal));
         let reply = &meshdrive_core::codec::encode(&response);

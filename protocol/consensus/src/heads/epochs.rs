@@ -61,12 +61,16 @@ pub struct Voucher {
     pub(super) position: RosterPosition,
     /// The shards that the statement excludes, because they are not current at the server.
     excluded_shards: Vec<ShardId>,
+    /// The homes whose newest epoch is a local one, which `position` does not show.
+    local_epochs: Vec<(ShardId, EpochId)>,
 }
 
 impl Voucher {
     /// Returns the epoch of `shard` that this voucher speaks of. `roster` includes its position.
     pub(super) fn get_epoch(&self, roster: &Roster, shard: ShardId) -> Option<EpochId> {
-        (!self.excluded_shards.contains(&shard)).then(|| roster.epochs.find_id_at(shard, self.position.version))
+        let local_epoch = self.local_epochs.iter().find(|&&(home, _)| home == shard).map(|&(_, epoch)| epoch);
+        let find_epoch = || local_epoch.unwrap_or_else(|| roster.epochs.find_id_at(shard, self.position.version));
+        (!self.excluded_shards.contains(&shard)).then(find_epoch)
     }
 }
 
@@ -158,16 +162,20 @@ impl HeadStore {
         let is_excluded = |&shard: &ShardId| self.get_state_epoch(shard) != Some(roster.epochs.get_newest_id(shard));
         let mut excluded_shards = Vec::from_iter(roster.iterate_file_shards().map(|(id, _)| id).filter(is_excluded));
         let (result, later_roster) = (read_heads(), self.roster.get_roster());
-        if later_roster.version != roster.version {
+        if later_roster.get_position() != roster.get_position() {
             let is_changed = |&id: &ShardId| later_roster.epochs.get_newest_id(id) != roster.epochs.get_newest_id(id);
             excluded_shards.extend(roster.iterate_file_shards().map(|(id, _)| id).filter(is_changed));
         }
-        (result, Voucher { position: roster.get_position(), excluded_shards })
+        let homes = roster.iterate_file_shards().skip(roster.count_hash_shards());
+        let epochs = homes.map(|(shard, _)| (shard, roster.epochs.get_newest_id(shard)));
+        let local_epochs = epochs.filter(|(_, epoch)| epoch.is_local()).collect();
+        (result, Voucher { position: roster.get_position(), excluded_shards, local_epochs })
     }
 
-    /// Returns whether `record` was certified in an earlier epoch than the newest of its shard.
+    /// Returns whether `record` was certified in another epoch than the newest of its shard.
     pub fn predates_epoch(&self, record: &CertifiedRecord) -> bool {
         let roster = self.roster.get_roster();
-        record.ballot.generation < roster.epochs.get_first_generation(roster.get_log_shard(record.log))
+        let shard = roster.get_log_shard(record.log);
+        record.get_epoch(&roster) != roster.epochs.get_newest_id(shard)
     }
 }

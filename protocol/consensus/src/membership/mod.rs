@@ -8,6 +8,7 @@ mod boot_history;
 mod boot_ids;
 mod boot_registry;
 mod cutover;
+mod deleted_volumes;
 mod inbound_sites;
 mod invitations;
 mod joining;

@@ -76,7 +76,7 @@ impl Membership {
             self.describe_pending_removal(&roster),
             describe_single_inbound_site(&roster),
             self.describe_single_admin_peer(&roster),
-            self.describe_cutover(),
+            self.describe_cutover(&roster),
             self.describe_required_upgrade(),
         ];
         problems.into_iter().flatten().collect()
@@ -147,16 +147,6 @@ impl Membership {
         let detail = "The drive uses a feature that this release lacks, so this peer's roster is out of date.";
         let remedy = "Upgrade meshdrive on this peer.";
         self.roster.is_upgrade_required().then(|| create_problem("upgrade_required", detail.to_owned(), remedy))
-    }
-
-    fn describe_cutover(&self) -> Option<Problem> {
-        let cutovers = self.cutovers.lock();
-        let (key_version, shards) = cutovers.last_key_value().filter(|(_, shards)| !shards.is_empty())?;
-        let detail = format!(
-            "The cutover to key version {key_version} waits for shards {}.",
-            format_list(shards.iter().collect())
-        );
-        Some(create_problem("cutover_pending", detail, "It finishes by itself once each of these shards has a quorum."))
     }
 }
 

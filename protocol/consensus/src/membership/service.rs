@@ -42,6 +42,8 @@ pub struct Membership {
     /// For each cutover that this peer drives, the shards that have not finished it.
     pub(crate) cutovers: Mutex<BTreeMap<KeyVersion, BTreeSet<ShardId>>>,
     pub(crate) cutover_progress: Event,
+    /// What a server has last told this laptop of each home. See [`Self::get_home_key_version`].
+    pub(crate) home_key_versions: Mutex<BTreeMap<ShardId, KeyVersion>>,
     /// When this process first had a roster with each key version.
     pub(crate) rotation_times: Mutex<BTreeMap<KeyVersion, MonotonicTime>>,
     /// Until when this peer may delay its first report of readiness.
@@ -71,6 +73,7 @@ impl Membership {
             replica_reporter,
             cutovers: Mutex::default(),
             cutover_progress: Event::new(),
+            home_key_versions: Mutex::default(),
             rotation_times: Mutex::default(),
             readiness_deadline: Mutex::default(),
             catching_up_acceptors: Mutex::default(),
@@ -85,6 +88,8 @@ impl Membership {
         membership.serve_tickets();
         membership.serve_undone_branches();
         membership.serve_catch_up_state();
+        membership.serve_home_key_versions();
+        membership.environment.spawn(membership.clone().watch_deleted_volumes());
         membership.environment.spawn(membership.clone().time_rotations());
         membership.environment.spawn(membership.clone().register_boot_continuously());
         membership.environment.spawn(membership.clone().rebalance_continuously());

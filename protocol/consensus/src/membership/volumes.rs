@@ -12,6 +12,7 @@ use meshdrive_core::roster::{AcceptorSet, Roster};
 use meshdrive_core::volumes::Volume;
 use meshdrive_roster::{RosterChange, VolumeChange, check_home_site, find_site, select_home_acceptors};
 
+use crate::membership::pending_removals::POLL_INTERVAL;
 use crate::membership::reporting::format_peer_names;
 use crate::membership::service::{Membership, convert_consensus_error, convert_roster_error, describe_unknown_name};
 
@@ -95,6 +96,7 @@ impl Membership {
                 VolumeChange::Create { name: name.clone(), name_hash: root.name_hash, home: home.transpose()? };
             Ok(Some(RosterChange::ChangeVolume(change)))
         };
+        self.wait_until_reachable(&build_change, timeout).await;
         let volume = resolve_volume(&*self.commit_change(timeout, build_change).await?, name)?.clone();
         if let Some(home) = volume.home {
             self.environment.run_with_timeout(timeout, self.wait_for_founding(home.shard)).await.or(Err(
@@ -120,6 +122,20 @@ impl Membership {
         set.has_quorum(is_live).then_some(()).ok_or(DriveError::Unavailable(detail))
     }
 
+    /// Waits up to `timeout` while `build_change` lacks a server. Liveness shows a site seconds after its return.
+    async fn wait_until_reachable<T>(
+        &self,
+        build_change: &(impl Fn(&Roster) -> DriveResult<T> + Sync),
+        timeout: Duration,
+    ) {
+        let deadline = self.environment.get_time().saturating_add(timeout);
+        while matches!(build_change(&self.roster.get_roster()), Err(DriveError::Unavailable(_)))
+            && self.environment.get_time() < deadline
+        {
+            self.environment.sleep(POLL_INTERVAL).await;
+        }
+    }
+
     async fn wait_for_founding(&self, shard: ShardId) {
         let mut roster = self.roster.get_roster();
         while roster.get_shard(shard).is_some_and(|row| row.complete_generation == 0) {
@@ -140,6 +156,7 @@ impl Membership {
             }
             Ok(Some(RosterChange::ChangeVolume(VolumeChange::MoveHome(volume.id, site))))
         };
+        self.wait_until_reachable(&build_change, options.timeout).await;
         self.commit_call(self.begin_call("home", &(name, site), options), build_change).await?;
         let roster = self.roster.get_roster();
         Ok(describe_volume(&roster, resolve_volume(&roster, name)?))

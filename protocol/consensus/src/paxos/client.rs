@@ -7,7 +7,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use meshdrive_core::environment::{Environment, Method, Request};
-use meshdrive_core::ids::{Generation, PeerId, ShardId};
+use meshdrive_core::epoch::EpochId;
+use meshdrive_core::ids::{Ballot, Generation, PeerId, ShardId};
 use meshdrive_core::record::LogId;
 use meshdrive_core::roster::{FAST_QUORUM_SIZE, Roster};
 use meshdrive_roster::RosterStore;
@@ -80,9 +81,16 @@ impl AcceptorClient {
         self.get_newest_group(self.roster.get_roster().get_log_shard(log))
     }
 
+    /// Returns a new ballot for `group`, whose counter is `lead` ahead of the clock.
+    pub fn generate_ballot(&self, group: &Group, lead: Duration) -> Ballot {
+        let ballot = self.ballot_clock.generate_ballot(group.generation, lead);
+        let is_home = self.roster.get_roster().get_shard_volume(group.shard).is_some();
+        if is_home { group.epoch.tag_ballot(ballot) } else { ballot }
+    }
+
     pub fn build_envelope<R>(&self, group: &Group, body: R) -> Envelope<R> {
         let roster = self.roster.get_roster().get_position();
-        Envelope { shard: group.shard, generation: group.generation, roster, body }
+        Envelope { shard: group.shard, generation: group.generation, epoch: group.epoch, roster, body }
     }
 
     pub async fn call_acceptor<R: AcceptorRequest>(
@@ -127,7 +135,13 @@ impl AcceptorClient {
         server: PeerId,
         body: R,
     ) -> Result<R::Value, Rejection> {
-        let envelope = Envelope { shard, generation: 0, roster: self.roster.get_roster().get_position(), body };
+        let envelope = Envelope {
+            shard,
+            generation: 0,
+            epoch: EpochId::INITIAL,
+            roster: self.roster.get_roster().get_position(),
+            body,
+        };
         Ok(self.read_outcome(server, batcher.submit_item(server, envelope).await?).await?.1)
     }
 

@@ -37,6 +37,8 @@ pub trait AcceptorRequest: Serialize + DeserializeOwned + Send + Sync + 'static 
 pub struct Envelope<R> {
     pub shard: ShardId,
     pub generation: Generation,
+    /// The epoch in which the sender addresses `generation`. Only a home can have several in one.
+    pub epoch: EpochId,
     pub roster: RosterPosition,
     pub body: R,
 }

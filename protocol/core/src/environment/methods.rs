@@ -146,6 +146,7 @@ declare_methods! {
     804 LIST_CATCHING_UP_SHARDS: Members,
     807 REGISTER_BOOT: Servers,
     808 LIST_BOOTS: Servers,
+    809 LIST_HOME_KEY_VERSIONS: Members,
     810 PROPOSE_RECOVERY: Writers,
     830 REPORT_SILENT_ATTESTERS: WritersAndServers,
     850 FETCH_TICKET: Writers,

@@ -14,6 +14,12 @@ pub struct VolumeStatus {
     pub site: Option<String>,
     /// Whether this peer can save in it now. For a volume with a home, that is independent of `ready`.
     pub available: bool,
+    /// The newest version of the drive key that its home is known to use. A removal takes effect there with that key.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub key_version: Option<u32>,
+    /// How many of its home's server hosts may fail while the site is cut off, and its laptops still save.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub tolerated_failure_count: Option<usize>,
     /// The bytes of newest versions that exist only at the home's site. Absent while the home is unreachable.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub single_site_bytes: Option<u64>,

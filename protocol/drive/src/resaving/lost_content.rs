@@ -81,7 +81,7 @@ impl Resaver {
             }));
             if shards.is_empty() || !Senders::Writers.contains(&roster, self.environment.peer_id) {
                 backoff = RETRY_BACKOFF;
-                self.roster.wait_for_version(roster.version + 1).await;
+                self.roster.wait_for_change(&roster).await;
                 continue;
             }
             self.environment.sleep(backoff.take_delay()).await;

@@ -1,4 +1,4 @@
-//! Spreads roster records and lost-peer statements.
+//! Spreads roster records, lost-peer statements and local epochs.
 //!
 //! A new record goes from its proposer to well-connected relays, and from each relay to one server at each site.
 //! Servers announce only the version number on their LAN, since a key rotation is large. Periodic checks repair losses.
@@ -25,6 +25,7 @@ use tokio::sync::Mutex as AsyncMutex;
 use self::branches::Branches;
 use self::guests::UnknownSender;
 use super::RosterStore;
+use super::local_epochs::LocalEpoch;
 use super::routing::{list_dependents, select_partner, select_relays, select_site_servers};
 use crate::error::{RosterError, require};
 use crate::lost::LostStatement;
@@ -78,6 +79,8 @@ pub(super) struct PullReply {
     pub is_forked: bool,
     pub records: Vec<Arc<CertifiedRecord>>,
     pub lost_statements: Vec<LostStatement>,
+    /// All of them, unless the request has their digest.
+    pub local_epochs: Vec<LocalEpoch>,
     /// A recovery that the sender lacks, although its log has passed that slot.
     pub missed_recovery: Option<Arc<CertifiedRecord>>,
 }
@@ -145,6 +148,22 @@ impl RosterStore {
         }
     }
 
+    /// Pulls once from `source`, unless `is_needed` no longer holds after the pulls from it that are under way.
+    pub(super) async fn pull_if(
+        &self,
+        source: PeerId,
+        timeout: Duration,
+        is_needed: impl Fn() -> bool,
+    ) -> Result<(), RosterError> {
+        let source_lock = self.exchange.source_locks.lock().entry(source).or_default().clone();
+        let pull = async {
+            let _source_guard = source_lock.lock().await;
+            if is_needed() { self.pull_records(source, timeout).await.map(drop) } else { Ok(()) }
+        };
+        let result = self.environment.run_with_timeout(timeout, pull).await;
+        result.map_err(|error| RosterError::Unavailable(format!("cannot fetch the local epochs: {error}")))?
+    }
+
     pub(super) fn create_pull_request(&self) -> PullRequest {
         PullRequest {
             incomplete_rotation: self.find_incomplete_rotation(),
@@ -166,6 +185,10 @@ impl RosterStore {
             return Err(self.report_contradiction(source));
         }
         self.check_position(reply.position, source)?;
+        self.add_local_epochs(reply.local_epochs);
+        if self.get_roster().version >= reply.position.version {
+            self.add_known_digest(reply.position.local_epoch_digest);
+        }
         let (old_version, source_version) = (request.position.version, reply.position.version);
         let has_progressed = source_version <= old_version || self.get_roster().version > old_version;
         require!(has_progressed, Unavailable, "peer {source} sent no record after roster version {old_version}");
@@ -179,7 +202,8 @@ impl RosterStore {
 
     async fn handle_pull(self: Arc<Self>, sender: PeerId, request: PullRequest) -> Result<PullReply, UnknownSender> {
         let roster = self.get_roster();
-        if request.position.version > roster.version {
+        let has_other_epochs = request.position.local_epoch_digest != roster.epochs.get_local_digest();
+        if request.position.version > roster.version || self.may_lack_local_epochs(request.position) {
             self.environment.spawn(self.clone().handle_notification(sender, Notification::Position(request.position)));
         }
         let is_forked = self.check_position(request.position, sender).is_err();
@@ -194,6 +218,7 @@ impl RosterStore {
             is_forked,
             records: rotation.into_iter().chain(records).collect(),
             lost_statements,
+            local_epochs: if has_other_epochs { self.list_local_epochs() } else { Vec::new() },
             missed_recovery: self.find_missed_recovery(&request),
         })
     }

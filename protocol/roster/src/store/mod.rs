@@ -4,6 +4,7 @@ mod discards;
 mod exchange;
 mod forks;
 mod founding;
+mod local_epochs;
 mod rotations;
 mod routing;
 mod undone_changes;
@@ -66,6 +67,7 @@ pub struct RosterStore {
     /// The log of the drive, if `log` is a fork of it.
     replacement_log: Mutex<Option<Genesis>>,
     undone_branches: Mutex<UndoneBranches>,
+    known_digests: Mutex<local_epochs::KnownDigests>,
     exchange: Exchange,
 }
 
@@ -93,9 +95,11 @@ impl RosterStore {
             is_upgrade_required: AtomicBool::new(false),
             replacement_log: Mutex::default(),
             undone_branches: Mutex::default(),
+            known_digests: Mutex::default(),
             exchange: Exchange::default(),
         });
         store.load_records(genesis)?;
+        store.add_local_epochs(store.list_local_epochs());
         store.load_undone_branches();
         store.start_exchange();
         Ok(store)

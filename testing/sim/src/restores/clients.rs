@@ -1,5 +1,6 @@
 //! Clients and an admin that go on working through restores, and the checks after the last one.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,11 +11,12 @@ use meshdrive_core::ids::{FileKey, PeerId, RequestId, ShardId};
 use meshdrive_core::interface::{Consistency, DEFAULT_TIMEOUT, MoveRequest, WriteMode, WriteOptions};
 use meshdrive_core::path::DrivePath;
 use meshdrive_core::record::LogId;
-use meshdrive_core::roster::Role;
+use meshdrive_core::roster::{Role, Roster};
 use meshdrive_metadata::gossip::ReadPolicy;
 
 use super::HistoryChecker;
 use super::history::{Position, get_position};
+use super::home::{VOLUME_NAME, list_home_peers};
 use crate::Services;
 use crate::checker::{CheckResult, ensure};
 use crate::cluster::Cluster;
@@ -23,6 +25,11 @@ use crate::plan::{ADMIN_PEER, get_peer_name};
 use crate::random::Distributions;
 
 const FILE_PATHS: [&str; 3] = ["a", "b", "d/c"];
+
+fn list_file_paths(cluster: &Cluster) -> [DrivePath; 3] {
+    let prefix = if list_home_peers(&cluster.plan).is_empty() { String::new() } else { format!("{VOLUME_NAME}/") };
+    FILE_PATHS.map(|path| format!("{prefix}{path}").parse().expect("the paths are valid"))
+}
 
 #[derive(Clone, Copy, Debug)]
 enum Operation {
@@ -51,11 +58,12 @@ pub async fn run_clients(cluster: &Arc<Cluster>, history: &Arc<HistoryChecker>) 
     mix.extend([Move, Move, ChangeRole, ChangeDraining].into_iter().filter(|_| world.generate_bool(0.4)));
     // Checkpoints make many branches. Two that differ in an acceptor can both keep a quorum, and then need an admin.
     mix.retain(|operation| !plan.profile.collects_records || !matches!(operation, ChangeDraining));
+    let client_peers = [&cluster.client_peers[..], &list_home_peers(plan).repeat(2)].concat();
     while cluster.is_workload_running() {
         let operation = world.generate_choice(&mix);
         let peer = match operation {
             ChangeRole | ChangeDraining => ADMIN_PEER,
-            _ => world.generate_choice(&cluster.client_peers),
+            _ => world.generate_choice(&client_peers),
         };
         if let Some(call) = Call::new(cluster, history, peer, plan.pace * world.generate_choice(&[2, 8, 16])) {
             call.services.environment.clone().spawn(call.run_operation(operation));
@@ -78,8 +86,8 @@ impl Call {
 
     async fn run_operation(self, operation: Operation) {
         let Cluster { world, plan, .. } = &*self.cluster;
-        let paths = world.generate_sample(&FILE_PATHS, 2);
-        let [path, other_path] = [0, 1].map(|index| paths[index].parse::<DrivePath>().expect("the paths are valid"));
+        let paths = world.generate_sample(&list_file_paths(&self.cluster), 2);
+        let [path, other_path] = [0, 1].map(|index| paths[index].clone());
         let (membership, last_server) = (&self.services.membership, PeerId(plan.topology.server_count - 1));
         let policy = ReadPolicy::new(Consistency::Local, self.timeout);
         match operation {
@@ -113,6 +121,7 @@ impl Call {
     /// Returns the number of restores so far, unless the acceptors of the roster are still returning from one.
     ///
     /// Until then, a shard whose acceptors were not restored can go on saving on a roster branch that is about to lose.
+    /// So can a home that is cut off, and was restored to a time before its acceptors changed.
     fn count_finished_restores(&self) -> Option<u32> {
         let roster = self.services.roster.get_roster();
         let is_caught_up = |server| {
@@ -123,7 +132,12 @@ impl Call {
         let set = roster.roster_shard.get_acceptor_set();
         let is_finished =
             set.acceptors.len() == self.cluster.plan.topology.server_count as usize || set.has_quorum(is_caught_up);
-        is_finished.then(|| self.history.history.lock().restore_count)
+        let list_home_acceptors = |roster: &Roster| {
+            let sets = roster.shards[roster.count_hash_shards()..].iter().flat_map(|shard| shard.get_active_sets());
+            BTreeSet::from_iter(sets.flat_map(|set| &set.acceptors).copied())
+        };
+        let knows_home = list_home_acceptors(&roster) == list_home_acceptors(&self.cluster.find_newest_roster());
+        (is_finished && knows_home).then(|| self.history.history.lock().restore_count)
     }
 
     /// Appends nothing to `path`, so no restore loses content.
@@ -216,7 +230,7 @@ pub async fn verify_convergence(cluster: &Arc<Cluster>, history: &Arc<HistoryChe
             );
         }
     }
-    for path in FILE_PATHS.map(|path| path.parse::<DrivePath>().expect("the paths are valid")) {
+    for path in list_file_paths(cluster) {
         let peer = cluster.world.generate_choice(&[ADMIN_PEER, PeerId(cluster.plan.topology.server_count)]);
         let save_file = || {
             let path = path.clone();

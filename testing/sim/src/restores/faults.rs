@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use meshdrive_core::ids::{FileKey, PeerId};
 use meshdrive_simenv::{NetworkFaults, Verdict, World};
@@ -9,6 +10,7 @@ use parking_lot::Mutex;
 
 use super::HistoryChecker;
 use super::history::Position;
+use super::home::list_home_peers;
 use crate::Services;
 use crate::cluster::{Backup, Cluster};
 use crate::faults::FlowFaults;
@@ -24,12 +26,18 @@ enum Fault {
     Crash,
     PowerLoss,
     Isolation,
+    /// The home's uplink fails, or works again.
+    Outage,
 }
 
 struct Injector {
     cluster: Arc<Cluster>,
     history: Arc<HistoryChecker>,
+    /// The peers that faults strike: those of the home if there is one, and otherwise all.
     peers: Vec<PeerId>,
+    /// The peers that an outage cuts off from those.
+    remote_peers: Vec<PeerId>,
+    is_cut_off: AtomicBool,
     backups: Mutex<Vec<FleetBackup>>,
 }
 
@@ -44,9 +52,18 @@ struct FleetBackup {
 /// Injects faults until the workload's deadline, and then ends them.
 pub async fn inject_faults(cluster: &Arc<Cluster>, history: &Arc<HistoryChecker>) {
     let Cluster { world, plan, .. } = &**cluster;
-    let peers = Vec::from_iter((0..plan.topology.get_joining_peer().0).map(PeerId));
-    let injector =
-        Arc::new(Injector { cluster: cluster.clone(), history: history.clone(), peers, backups: Mutex::default() });
+    let home_peers = list_home_peers(plan);
+    let all_peers = (0..plan.topology.get_joining_peer().0).map(PeerId);
+    let (peers, remote_peers) = all_peers.partition(|peer| home_peers.is_empty() || home_peers.contains(peer));
+    let (is_cut_off, backups) = Default::default();
+    let injector = Arc::new(Injector {
+        cluster: cluster.clone(),
+        history: history.clone(),
+        peers,
+        remote_peers,
+        is_cut_off,
+        backups,
+    });
     cluster.sleep_paces(2.0).await;
     world.sleep(plan.pace * 4).await;
     if world.generate_bool(0.4) {
@@ -59,6 +76,9 @@ pub async fn inject_faults(cluster: &Arc<Cluster>, history: &Arc<HistoryChecker>
     injector.create_backup();
     while cluster.is_workload_running() {
         cluster.sleep_paces(interval).await;
+        if !home_peers.is_empty() && world.generate_bool(if injector.is_cut_off() { 0.1 } else { 0.4 }) {
+            injector.inject_fault(Fault::Outage);
+        }
         let [first, second] = [(); 2].map(|()| world.generate_choice(&optional_faults));
         injector.inject_fault(world.generate_choice(&[Fault::Backup, Fault::Backup, restore, first, second]));
         world.release_held_messages();
@@ -67,10 +87,19 @@ pub async fn inject_faults(cluster: &Arc<Cluster>, history: &Arc<HistoryChecker>
     world.set_message_filter(|_| Verdict::Deliver);
     world.release_held_messages();
     world.set_network_faults(NetworkFaults::default());
+    injector.is_cut_off.store(false, Ordering::Relaxed);
     injector.peers.iter().for_each(|&peer| injector.revive_peer(peer));
 }
 
 impl Injector {
+    fn is_cut_off(&self) -> bool {
+        self.is_cut_off.load(Ordering::Relaxed)
+    }
+
+    fn list_servers(&self) -> Vec<PeerId> {
+        self.peers.iter().copied().filter(|peer| peer.0 < self.cluster.plan.topology.server_count).collect()
+    }
+
     /// Some disks of a backup are older than the others.
     fn create_backup(&self) {
         let (cluster, mut backups) = (&self.cluster, self.backups.lock());
@@ -87,7 +116,7 @@ impl Injector {
 
     fn inject_fault(self: &Arc<Self>, fault: Fault) {
         let (cluster, world) = (&self.cluster, &self.cluster.world);
-        let (peer, servers) = (world.generate_choice(&self.peers), cluster.plan.topology.list_servers());
+        let (peer, servers) = (world.generate_choice(&self.peers), self.list_servers());
         tracing::info!(?fault, %peer, time = ?world.get_time(), "fault");
         match fault {
             Fault::Backup => self.create_backup(),
@@ -99,9 +128,11 @@ impl Injector {
                 self.restore_peer(peer, backup.filter(|_| world.generate_bool(0.8)), world.generate_bool(0.5));
                 cluster.checker.add_count("old or empty disks", 1);
             }
+            Fault::Outage if self.is_cut_off.fetch_not(Ordering::Relaxed) => world.heal_network(),
+            Fault::Outage => world.partition_network(&self.peers, &self.remote_peers),
             Fault::Crash => self.stop_peer(peer),
             Fault::PowerLoss => {
-                let count = world.generate_range(3..=servers.len());
+                let count = world.generate_range(if self.remote_peers.is_empty() { 3 } else { 2 }..=servers.len());
                 world.generate_sample(&servers, count).into_iter().for_each(|server| self.stop_peer(server));
             }
             Fault::Isolation => {
@@ -113,7 +144,7 @@ impl Injector {
 
     fn restore_servers(self: &Arc<Self>) {
         let (cluster, world) = (&self.cluster, &self.cluster.world);
-        let (servers, backup) = (cluster.plan.topology.list_servers(), world.generate_choice(&self.backups.lock()));
+        let (servers, backup) = (self.list_servers(), world.generate_choice(&self.backups.lock()));
         let spared_count = world.generate_choice(&[0, 0, 1, 1, 2]);
         let (restored, has_roster_file) =
             (world.generate_sample(&servers, servers.len() - spared_count), world.generate_bool(0.5));
@@ -162,6 +193,9 @@ impl Injector {
         let (cluster, this) = (&self.cluster, self.clone());
         cluster.world.resume_peer(peer);
         cluster.world.reconnect_peer(peer);
+        if self.is_cut_off() {
+            cluster.world.partition_network(&[peer], &self.remote_peers);
+        }
         cluster.start_peer(peer);
         let Some(services) = cluster.get_services(peer) else { return };
         services.environment.clone().spawn(async move {

@@ -59,8 +59,10 @@ impl History {
 
     /// Returns whether a quorum of some generation would be rolled back, if `server` were too.
     pub fn exceeds_fault_bound(&self, roster: &Roster, server: PeerId) -> bool {
-        let mut sets = roster.iterate_shards().flat_map(|(_, shard)| &shard.generations);
-        sets.any(|set| may_lose_records(roster, set, |id| id == server || self.rolled_back_servers.contains(&id)))
+        let sets = roster.iterate_shards().flat_map(|(_, shard)| &shard.generations);
+        // A home's founder decides no record of a file.
+        sets.filter(|set| set.acceptors.len() > 1)
+            .any(|set| may_lose_records(roster, set, |id| id == server || self.rolled_back_servers.contains(&id)))
     }
 
     pub fn add_rollback(&mut self, roster: &Roster, server: PeerId) {
@@ -186,11 +188,13 @@ impl HistoryChecker {
 
     /// Follows the heads of a peer that has just started.
     pub fn watch_peer(self: &Arc<Self>, services: &Services) {
-        let (peer, heads, roster) = (services.environment.peer_id, &services.heads, services.roster.get_roster());
+        let (peer, heads, roster) = (services.environment.peer_id, &services.heads, Arc::downgrade(&services.roster));
         self.history.lock().held_records.retain(|&(holder, _), _| holder != peer);
         let (this, weak_heads) = (self.clone(), Arc::downgrade(heads));
         let add_head = move |head: &Arc<CertifiedRecord>| {
-            let epoch = weak_heads.upgrade().and_then(|heads| heads.get_history_epoch(roster.get_log_shard(head.log)));
+            let shard = roster.upgrade().map(|roster| roster.get_roster().get_log_shard(head.log));
+            let epoch = weak_heads.upgrade().zip(shard).and_then(|(heads, shard)| heads.get_history_epoch(shard));
+            this.checker.add_count("heads in local epochs", epoch.is_some_and(EpochId::is_local).into());
             this.check(|history| history.add_head(peer, epoch, head));
         };
         let file_keys = self.history.lock().list_file_keys();

@@ -7,6 +7,7 @@
 mod clients;
 mod faults;
 mod history;
+mod home;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,6 +16,7 @@ use futures::future::join;
 use meshdrive_simenv::World;
 
 pub use self::history::HistoryChecker;
+pub use self::home::generate_home_plan;
 use crate::catalogs::check_catalogs;
 use crate::checker::CheckResult;
 use crate::cluster::Cluster;
@@ -57,6 +59,9 @@ pub fn generate_plan(world: &World, collects_records: bool) -> Plan {
 
 /// Runs clients and faults, and then checks that the drive converges on one history.
 pub async fn run_phases(cluster: &Arc<Cluster>, history: &Arc<HistoryChecker>) -> CheckResult {
+    if !home::list_home_peers(&cluster.plan).is_empty() {
+        home::create_home(cluster).await?;
+    }
     join(clients::run_clients(cluster, history), faults::inject_faults(cluster, history)).await;
     clients::verify_convergence(cluster, history).await?;
     wait_until(cluster, async || check_catalogs(cluster).await).await

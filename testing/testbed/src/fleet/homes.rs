@@ -57,9 +57,10 @@ impl Fleet {
         self.peers.iter().filter(|peer| peer.spec.site == site && peer.spec.kind == kind).collect()
     }
 
-    /// Pauses the peers for whose site `is_paused` holds, and resumes the others. To those, it looks like an outage.
+    /// Pauses the started peers for whose site `is_paused` holds, and resumes the others. To those, it looks like an outage.
     pub fn pause_sites(&self, is_paused: impl Fn(&str) -> bool) -> Result<()> {
-        let (paused, running): (Vec<_>, Vec<_>) = self.peers.iter().partition(|peer| is_paused(&peer.spec.site));
+        let (paused, running): (Vec<_>, Vec<_>) =
+            self.peers.iter().filter(|peer| peer.get_pid().is_ok()).partition(|peer| is_paused(&peer.spec.site));
         paused.iter().try_for_each(|peer| peer.pause())?;
         paused.iter().try_for_each(|peer| peer.wait_until_stopped())?;
         running.iter().try_for_each(|peer| peer.resume())

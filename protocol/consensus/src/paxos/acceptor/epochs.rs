@@ -16,11 +16,11 @@ use crate::paxos::messages::{Envelope, Outcome, Rejection, RequiredState, Vote, 
 /// The most records that a lookup follows from the head. Without a proof among them, another acceptor must have one.
 const MAX_TRACED_RECORDS: usize = 1024;
 
-fn describe_generation(state: &mut GenerationState) -> GenerationReport {
+fn describe_generation(state: &GenerationState, awaits_local_epoch: bool) -> GenerationReport {
     GenerationReport {
         generation: state.generation,
         is_caught_up: state.is_caught_up,
-        has_previous_state: state.has_previous_state(),
+        has_previous_state: state.has_previous_state() && !awaits_local_epoch,
         is_first_run: state.is_first_run,
         knows_incarnations: state.get_incarnations().iter().map(|known| *known != Incarnation::default()).collect(),
     }
@@ -47,13 +47,24 @@ impl Acceptor {
             ReadState::ListVotes { after } => state.votes.read_page(after),
         };
         let (fingerprint, state_epoch) = (heads.get_shard_fingerprint(shard), heads.get_state_epoch(shard));
-        let has_inherited_votes = state.votes.iterate_votes_after(None).any(is_inherited);
+        // No roster version tells the records of a local epoch from earlier ones, but the time of their first vote does.
+        let ready_time = state.generations.iterate_states().map(|it| it.ready_time).max().unwrap_or_default();
+        let has_inherited_votes = match roster.epochs.get_newest_id(shard).is_local() {
+            true => (state.votes.list_positions_since(ready_time).into_iter())
+                .any(|(log, slot)| slot > self.logs.get_head_slot(log)),
+            false => state.votes.iterate_votes_after(None).any(is_inherited),
+        };
+        let awaits_local_epoch = self.awaits_local_epoch(&roster, shard);
         StateReport {
             boot_id: self.environment.boot_id,
             state_epoch,
             has_state: state_epoch.is_some_and(|epoch| epoch != EpochId::INITIAL || self.has_had_state(shard)),
             has_inherited_votes,
-            generations: state.generations.iterate_states().map(describe_generation).collect(),
+            generations: state
+                .generations
+                .iterate_states()
+                .map(|it| describe_generation(it, awaits_local_epoch))
+                .collect(),
             fingerprint,
             votes,
             has_more_votes,
@@ -74,9 +85,17 @@ impl Acceptor {
         mut batch: WriteBatch,
     ) -> Result<(), Rejection> {
         let (mut state, _) = self.lock_shard(shard);
-        let new_votes = state.votes.build_replacement(votes, self.environment.get_time(), &mut batch);
+        if epoch.is_local() {
+            // No generation puts this epoch's ballots above the inherited votes.
+            let counter = votes.iter().map(|vote| vote.ballot.counter.saturating_add(1)).max().unwrap_or(0);
+            state.promises.raise_default_promise(counter);
+            self.promise_bounds.get_bound(shard).raise_counter(counter);
+        }
+        let now = self.environment.get_time();
+        let new_votes = state.votes.build_replacement(votes, now, &mut batch);
         self.logs.heads.enter_epoch(shard, epoch, batch).map_err(Rejection::from_transient)?;
         state.votes = new_votes;
+        state.generations.iterate_states().for_each(|generation| generation.ready_time = now);
         self.get_shard(shard).generation_changes.notify(usize::MAX);
         Ok(())
     }
@@ -95,7 +114,11 @@ impl Acceptor {
         let (log, slot) = (LogId::File(query.file_key), query.slot);
         let has_vote = shard.state.votes.get_vote((log, slot)).is_some();
         // The history may have a gap there. The records that an epoch has built are on its one hash chain.
-        let has_epoch = |version| shard.roster.epochs.find_id_at(shard_id, version) == query.epoch;
+        // A roster version does not show in which local epoch a record was built.
+        let epochs = &shard.roster.epochs;
+        let mut local_epochs = epochs.list_epochs(shard_id).iter().filter(|epoch| epoch.id.is_local());
+        let is_ambiguous = local_epochs.any(|it| epochs.find_roster_id(shard_id, it.first_generation) == query.epoch);
+        let has_epoch = |version| !is_ambiguous && epochs.find_id_at(shard_id, version) == query.epoch;
         let iterate_ancestors = || self.history.iterate_head_ancestors(query.file_key, slot).take(MAX_TRACED_RECORDS);
         match self.history.find_record_from(query.file_key, slot..=slot) {
             Some(record) if record.signature == query.signature => HeadVerdict::Kept,

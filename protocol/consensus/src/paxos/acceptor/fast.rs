@@ -18,8 +18,8 @@ use crate::paxos::messages::{
 
 impl Acceptor {
     pub(super) async fn handle_fast_accept(&self, sender: PeerId, request: Envelope<FastAccept>) -> Outcome<LogView> {
-        let Envelope { shard, generation, roster, body: FastAccept { prepare, proposal, heads } } = request;
-        let request = Envelope { shard, generation, roster, body: prepare };
+        let Envelope { shard, generation, epoch, roster, body: FastAccept { prepare, proposal, heads } } = request;
+        let request = Envelope { shard, generation, epoch, roster, body: prepare };
         let (Prepare { read, ballot, target_slot, .. }, record) = (&request.body, &proposal.record);
         self.check_ballot(sender, &request, read.log, *ballot)?;
         require!(

@@ -7,8 +7,8 @@ use meshdrive_core::certificate::{Incarnation, IncarnationVector};
 use meshdrive_core::content::REPLICA_COUNT;
 use meshdrive_core::environment::{Database, Environment, MonotonicTime, Table, WriteBatch};
 use meshdrive_core::epoch::EpochId;
-use meshdrive_core::ids::{Generation, RosterVersion, ShardId};
-use meshdrive_core::roster::{AcceptorSet, Roster};
+use meshdrive_core::ids::{Generation, ShardId};
+use meshdrive_core::roster::{AcceptorSet, Roster, RosterPosition};
 use serde::{Deserialize, Serialize};
 
 use super::attestation::ReadyCount;
@@ -62,7 +62,7 @@ pub struct Generations {
     shard: ShardId,
     /// Whether this peer knows of no earlier run of the drive.
     may_be_first_start: bool,
-    roster_version: RosterVersion,
+    roster_position: RosterPosition,
     states: BTreeMap<Generation, GenerationState>,
     /// The epoch in which this server, as a learner, has a gap index.
     pub learned_epoch: Option<EpochId>,
@@ -109,7 +109,7 @@ impl Generations {
         Self {
             shard,
             may_be_first_start,
-            roster_version: 0,
+            roster_position: RosterPosition::default(),
             states: BTreeMap::new(),
             learned_epoch: None,
             merged_generation: 0,
@@ -126,8 +126,10 @@ impl Generations {
 
     /// Joins, stops and retires generations as `roster` says.
     pub fn apply_roster(&mut self, roster: &Roster, environment: &Environment) {
-        let Some(row) = roster.get_shard(self.shard).filter(|_| roster.version > self.roster_version) else { return };
-        self.roster_version = roster.version;
+        let Some(row) = roster.get_shard(self.shard).filter(|_| roster.get_position() != self.roster_position) else {
+            return;
+        };
+        self.roster_position = roster.get_position();
         for (generation, set) in (0..).zip(&row.generations).skip(row.complete_generation as usize) {
             let Some(index) = set.find_index(environment.peer_id) else { continue };
             // An acceptor that stays has recorded its gaps without interruption.

@@ -171,14 +171,26 @@ impl Acceptor {
         let generation = state.generations.get_state(request.generation).ok_or(Rejection::Outdated)?;
         match required_state {
             RequiredState::Any => {}
+            _ if request.epoch != roster.epochs.find_id(request.shard, request.generation) => {
+                return Err(Rejection::Outdated);
+            }
             RequiredState::Active if generation.is_stopped => return Err(Rejection::Outdated),
             RequiredState::Stopped if !generation.is_stopped => return Err(Rejection::Outdated),
-            _ if !generation.is_ready() => return Err(Rejection::CatchingUp),
+            _ if !generation.is_ready() || self.awaits_local_epoch(&roster, request.shard) => {
+                return Err(Rejection::CatchingUp);
+            }
             _ => {}
         }
         let (ready_time, ready_count) = (generation.ready_time, generation.ready_count);
         let incarnations = generation.get_incarnations().to_vec();
         Ok(AdmittedShard { state, roster, incarnations, ready_time, ready_count })
+    }
+
+    /// Returns whether the newest epoch of `shard` is a local one that this peer has not entered. Such an epoch has no
+    /// generation of its own, whose handover would be missing.
+    pub fn awaits_local_epoch(&self, roster: &Roster, shard: ShardId) -> bool {
+        let epoch = roster.epochs.get_newest_id(shard);
+        epoch.is_local() && self.logs.heads.get_state_epoch(shard) != Some(epoch)
     }
 
     /// Returns whether this peer is an acceptor of the newest generation of `shard` that may not vote yet.

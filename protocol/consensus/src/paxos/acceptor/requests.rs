@@ -142,7 +142,12 @@ impl Acceptor {
     ) -> Result<(), Rejection> {
         self.check_log_shard(log, request.shard)?;
         require!(ballot.generation == request.generation, "the ballot belongs to another generation");
-        check_proposer_role(&self.roster.get_roster(), sender, log)?;
+        let roster = self.roster.get_roster();
+        require!(
+            roster.get_ballot_epoch(request.shard, ballot) == request.epoch,
+            "the ballot belongs to another epoch"
+        );
+        check_proposer_role(&roster, sender, log)?;
         let is_in_range = ballot.counter <= self.client.ballot_clock.get_counter_limit();
         is_in_range
             .then_some(())

@@ -107,6 +107,8 @@ impl Proposer {
         // Without a quorum, a record that was sent has an unknown outcome, whereas a failed Prepare is a refusal.
         let responsive_count = set.acceptors.iter().filter(|&&acceptor| !(self.is_suspect)(acceptor)).count();
         let is_possible = matches!(log, LogId::File(_))
+            // The fast ballot cannot name a local epoch.
+            && !roster.epochs.get_newest_id(roster.get_log_shard(log)).is_local()
             && responsive_count > set.acceptors.len() / 2
             && set.acceptors.iter().filter(may_vote).count() >= FAST_QUORUM_SIZE
             && self.roster_lease.covers_key(roster.key_version);

@@ -136,7 +136,7 @@ impl Proposer {
         known_head.iter().for_each(|head| self.client.ballot_clock.observe_counter(head.ballot.counter));
         // A distant proposer's ballot is old when it arrives. Without a lead, nearer proposers could always preempt it.
         let lead = if retry.failure_count > 1 { group.round_trip * 2 } else { Duration::ZERO };
-        let ballot = self.client.ballot_clock.generate_ballot(group.generation, lead);
+        let ballot = self.client.generate_ballot(&group, lead);
         let doublings = retry.failure_count.saturating_sub(1).min(MAX_EXCLUSIVE_PERIOD_DOUBLINGS);
         let exclusive_duration =
             (group.round_trip * EXCLUSIVE_PERIOD_ROUND_TRIPS + EXCLUSIVE_PERIOD_MARGIN) * (1 << doublings);

@@ -45,7 +45,8 @@ impl Recovery {
             let Ok((is_ready, false)) = self.acceptor.update_generation(shard, generation, read_flags) else { return };
             if is_ready {
                 self.acceptor.request_link_syncs(shard, generation);
-            } else {
+            }
+            if !is_ready || roster.epochs.get_newest_id(shard).is_local() {
                 self.report_stall(shard, false);
             }
             if is_ready || !self.logs.heads.is_current(shard) {
@@ -64,10 +65,10 @@ impl Recovery {
         }
     }
 
-    /// Waits until `shard` has a later generation than in `roster`, for at most `timeout`. Quorum syncs wait meanwhile.
+    /// Waits until `shard` has a later generation or epoch than in `roster`, for at most `timeout`. Quorum syncs wait meanwhile.
     async fn wait_for_epoch(&self, shard: ShardId, roster: &Roster, timeout: Duration) {
         self.shards_without_quorum.lock().insert(shard);
-        _ = self.environment.run_with_timeout(timeout, self.wait_for_next_generation(shard, roster)).await;
+        _ = self.environment.run_with_timeout(timeout, self.wait_for_shard_change(shard, roster)).await;
         self.shards_without_quorum.lock().remove(&shard);
         self.acceptor.get_shard(shard).generation_changes.notify(usize::MAX);
     }
@@ -194,7 +195,7 @@ impl Recovery {
         let is_first_run = self.acceptor.update_generation(*shard, *generation, |state| state.is_first_run)?;
         if is_first_run && sources.iter().all(|source| source.value.is_first_run) {
             return Ok(());
-        } else if self.has_epochs(group) {
+        } else if self.needs_epoch(group) {
             self.report_stall(*shard, true);
             return Err(Rejection::NeedsEpoch);
         } else if *shard != ShardId::ROSTER {
@@ -209,10 +210,16 @@ impl Recovery {
         Ok(())
     }
 
-    /// Returns whether `group` decides the records of files. A founding generation is too small for that.
-    fn has_epochs(&self, group: &Group) -> bool {
-        let is_founding = |row: &Shard| row.is_founding_generation(group.generation);
-        group.shard != ShardId::ROSTER && !self.roster.get_roster().get_shard(group.shard).is_some_and(is_founding)
+    /// Returns whether a cold start of `group` needs a new epoch.
+    ///
+    /// A founding generation is too small to decide the records of files. A process that a local epoch names has
+    /// forgotten nothing in it, and needs the cold start only for the incarnations, which belong to the generation.
+    fn needs_epoch(&self, group: &Group) -> bool {
+        let (roster, is_founding) =
+            (self.roster.get_roster(), |row: &Shard| row.is_founding_generation(group.generation));
+        group.shard != ShardId::ROSTER
+            && !roster.get_shard(group.shard).is_some_and(is_founding)
+            && !self.is_local_participant(&roster, group.shard, group.generation)
     }
 
     /// Returns the index of an acceptor that a cold start need not wait for, because it seems never to have started.
@@ -309,7 +316,7 @@ impl Recovery {
         let is_first_run =
             self.acceptor.update_generation(group.shard, group.generation, |state| state.is_first_run)?;
         let fallback =
-            if self.has_epochs(group) && !is_first_run { Fallback::Early } else { Fallback::AllBut(omitted) };
+            if self.needs_epoch(group) && !is_first_run { Fallback::Early } else { Fallback::AllBut(omitted) };
         self.call_other_acceptors(group, fallback, read_source, |report| report.is_caught_up).await
     }
 

@@ -62,7 +62,7 @@ impl Recovery {
     /// Settles the intents of all transactions that had committed before `checkpoint`, and commits its successor.
     async fn seal_checkpoint(&self, checkpoint: RosterVersion) -> Result<(), ConsensusError> {
         let roster = self.roster.get_roster();
-        let shards = Vec::from_iter(roster.iterate_file_shards().map(|(shard, _)| shard));
+        let shards = Vec::from_iter(roster.iterate_scope_shards(SCOPE));
         if self.sync_shards(&shards, STEP_TIMEOUT).await.len() < shards.len() {
             return Err(ConsensusError::Unavailable("a shard has no quorum".to_owned()));
         }
@@ -72,7 +72,7 @@ impl Recovery {
         let build_draft = |context: &BuildContext| {
             let is_next = context.roster.get_checkpoints(SCOPE).get_last() == checkpoint;
             // A new epoch may have brought intents back from a backup.
-            (is_next && context.roster.epochs == roster.epochs)
+            (is_next && context.roster.attesters.epoch_version == roster.attesters.epoch_version)
                 .then(|| Draft::Control(RosterChange::Checkpoint(SCOPE).encode()))
                 .ok_or(())
         };
@@ -105,7 +105,7 @@ impl Recovery {
             let checkpoints = roster.get_checkpoints(SCOPE);
             if checkpoints.get_last() != std::mem::replace(&mut visited_checkpoint, checkpoints.get_last()) {
                 let due_time = self.collection_clock.find_due_time(checkpoints.get_horizon());
-                for (shard, _) in roster.iterate_file_shards() {
+                for shard in roster.iterate_scope_shards(SCOPE) {
                     if let Err(cause) = self.collect_shard_records(shard, due_time).await {
                         tracing::debug!(%shard, %cause, "the shard's records are left to the next checkpoint");
                     }

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures::future::try_join_all;
 use meshdrive_core::environment::WriteBatch;
 use meshdrive_core::epoch::{Epoch, EpochId};
-use meshdrive_core::ids::{PeerId, RecordHash, ShardId};
+use meshdrive_core::ids::{Generation, PeerId, RecordHash, ShardId};
 use meshdrive_core::roster::Roster;
 
 use super::Recovery;
@@ -56,7 +56,11 @@ impl Recovery {
         let (own_id, participants) =
             (self.environment.peer_id, Vec::from_iter(epoch.participants.iter().map(|&(server, _)| server)));
         let is_voter = newest_group.acceptors.contains(&own_id);
-        let may_merge = is_voter && row.complete_generation < epoch.first_generation;
+        let may_merge = is_voter
+            && match epoch.id.is_local() {
+                true => self.is_local_participant(&roster, shard, row.get_generation()),
+                false => row.complete_generation < epoch.first_generation,
+            };
         // A quorum may need this acceptor in order to complete the inherited votes. Any other server waits for that, or
         // its head of a record that has only votes would look undone.
         let may_copy_votes = is_voter && participants.contains(&own_id);
@@ -72,21 +76,37 @@ impl Recovery {
         let mut round =
             round.align_resends(compute_resend_period(roster.iterate_servers().count())).await_pending_calls();
         let answers = round.collect_answers(is_source, group.acceptors.len(), BATCH_TIMEOUT);
-        let states = super::catch_up::run_until_change(answers, self.wait_for_next_generation(shard, &roster)).await?;
+        let states = super::catch_up::run_until_change(answers, self.wait_for_shard_change(shard, &roster)).await?;
         self.build_gap_indexes(shard).await?;
         match states.iter().find(|state| is_source(&state.value)) {
             Some(source) => self.copy_state(shard, epoch.id, source).await,
+            // A later generation may have taken over from the participants before they knew of a local epoch.
+            None if epoch.id.is_local() && !self.is_unchanged(&roster, shard) => Err(Rejection::Outdated),
             None if may_merge => self.merge_participants(&roster, shard, &epoch, &states).await,
             None => Err(Rejection::CatchingUp),
         }
     }
 
-    /// Returns when `shard` has a later generation than in `roster`.
-    pub(super) async fn wait_for_next_generation(&self, shard: ShardId, roster: &Roster) {
-        let get_generation = |roster: &Roster| roster.get_shard(shard).map(|row| row.get_generation());
+    /// Returns whether the newest epoch of `shard` is a local one of `generation`, and names this process.
+    pub(super) fn is_local_participant(&self, roster: &Roster, shard: ShardId, generation: Generation) -> bool {
+        let epoch =
+            roster.epochs.get_newest_epoch(shard).filter(|it| it.id.is_local() && it.first_generation == generation);
+        epoch.is_some_and(|epoch| epoch.participants.contains(&(self.environment.peer_id, self.environment.boot_id)))
+    }
+
+    /// Returns whether `roster` has the newest generation and epoch of `shard`.
+    pub(super) fn is_unchanged(&self, roster: &Roster, shard: ShardId) -> bool {
+        let get_state = |roster: &Roster| {
+            (roster.get_shard(shard).map(|row| row.get_generation()), roster.epochs.get_newest_id(shard))
+        };
+        get_state(&self.roster.get_roster()) == get_state(roster)
+    }
+
+    /// Returns when `shard` has a later generation or epoch than in `roster`.
+    pub(super) async fn wait_for_shard_change(&self, shard: ShardId, roster: &Roster) {
         let mut current = self.roster.get_roster();
-        while get_generation(&current) == get_generation(roster) {
-            current = self.roster.wait_for_version(current.version + 1).await;
+        while self.is_unchanged(roster, shard) {
+            current = self.roster.wait_for_change(&current).await;
         }
     }
 
@@ -240,5 +260,8 @@ fn select_source_epoch(roster: &Roster, shard: ShardId, states: &[State]) -> Opt
     if states.iter().any(is_discarded) && states.iter().all(|state| is_discarded(state) || is_empty(state)) {
         return Some(EpochId::DISCARDED);
     }
-    states.iter().filter_map(rank_state).max().map(|(_, id)| id)
+    // A local epoch began without the other servers. Its saves stay, whichever epoch those have.
+    let acceptor_rank = states.iter().filter(|state| acceptors.contains(&state.acceptor)).filter_map(rank_state).max();
+    let local_rank = acceptor_rank.filter(|(_, id)| id.is_local());
+    local_rank.or_else(|| states.iter().filter_map(rank_state).max()).map(|(_, id)| id)
 }

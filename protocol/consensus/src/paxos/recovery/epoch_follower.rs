@@ -57,7 +57,7 @@ impl EpochFollower {
                     environment.spawn(self.clone().follow_shard(shard));
                 }
             }
-            roster = store.wait_for_version(roster.version + 1).await;
+            roster = store.wait_for_change(&roster).await;
         }
     }
 

@@ -20,14 +20,15 @@ use meshdrive_core::epoch::EpochPlan;
 use meshdrive_core::ids::{PeerId, ShardId, Slot};
 use meshdrive_core::record::LogId;
 use meshdrive_core::roster::Roster;
-use meshdrive_core::volumes::Scope;
 use meshdrive_roster::RosterChange;
 use parking_lot::Mutex;
 
+pub(super) use self::survey::Planner;
 use self::survey::Survey;
 use super::Recovery;
 use super::catch_up::RETRY_DELAY;
 use crate::heads::list_active_acceptors;
+use crate::paxos::acceptor::is_acceptor;
 use crate::paxos::client::STEP_TIMEOUT;
 use crate::paxos::client::batcher::BATCH_TIMEOUT;
 use crate::paxos::messages::epochs::{ReadState, RequestEpoch};
@@ -91,10 +92,15 @@ impl Recovery {
             self.environment.sleep(REQUEST_BATCH_DELAY).await;
             is_urgent.store(false, Ordering::Relaxed);
             let mut shards = Vec::from_iter(std::mem::take(&mut *stalled_shards.lock()));
-            shards.retain(|&shard| self.acceptor.needs_catch_up(shard));
+            let roster = self.roster.get_roster();
+            // An epoch of the roster log replaces a local one, which has no fast commits.
+            let has_local_epoch = |shard| {
+                roster.epochs.get_newest_id(shard).is_local() && is_acceptor(&roster, shard, self.environment.peer_id)
+            };
+            shards.retain(|&shard| self.acceptor.needs_catch_up(shard) || has_local_epoch(shard));
             stalled_shards.lock().extend(&shards);
             if !shards.is_empty() {
-                let acceptors = self.roster.get_roster().roster_shard.get_acceptor_set().acceptors.clone();
+                let acceptors = roster.roster_shard.get_acceptor_set().acceptors.clone();
                 self.environment.notify(acceptors, &RequestEpoch(shards));
                 self.environment.sleep(RETRY_DELAY).await;
             }
@@ -128,7 +134,7 @@ impl Recovery {
             let shards = self.list_surveyed_shards();
             let surveys = self.find_stalled_shards(&roster, &shards).await;
             if !surveys.is_empty() {
-                self.decide_epoch(Scope::HashShards, &surveys).await;
+                self.decide_epoch(&surveys).await;
             }
             requested_shards.lock().retain(|shard| !shards.contains(shard));
         }
@@ -138,11 +144,14 @@ impl Recovery {
     async fn find_stalled_shards<'a>(&self, roster: &'a Roster, shards: &BTreeSet<ShardId>) -> Vec<Survey<'a>> {
         let survey_if_stalled = async |&shard: &ShardId| {
             let acceptors = list_active_acceptors(roster, shard);
-            let mut survey = self.survey_shard(roster, shard, &acceptors, ACCEPTOR_TIMEOUTS).await;
-            survey.select_participants()?;
+            let mut survey = self.survey_acceptors(roster, shard, Planner::Roster).await?;
             let others =
                 Vec::from_iter(roster.iterate_servers().map(|server| server.id).filter(|id| !acceptors.contains(id)));
-            survey.reports.extend(self.survey_shard(roster, shard, &others, HAND_BACK_TIMEOUTS).await.reports);
+            if survey.accepts_other_states() {
+                survey.reports.extend(
+                    self.survey_shard(roster, shard, Planner::Roster, &others, HAND_BACK_TIMEOUTS).await.reports,
+                );
+            }
             Some(survey)
         };
         let results = FuturesUnordered::from_iter(shards.iter().map(survey_if_stalled));
@@ -157,17 +166,31 @@ impl Recovery {
         surveys
     }
 
+    /// Returns a survey of the acceptors of `shard`, if that needs an epoch and they answer.
+    pub(super) async fn survey_acceptors<'a>(
+        &self,
+        roster: &'a Roster,
+        shard: ShardId,
+        planner: Planner,
+    ) -> Option<Survey<'a>> {
+        let acceptors = list_active_acceptors(roster, shard);
+        let survey = self.survey_shard(roster, shard, planner, &acceptors, ACCEPTOR_TIMEOUTS).await;
+        survey.select_participants().map(|_| survey)
+    }
+
     /// Surveys the participants that `surveys` have selected again, and plans an epoch for the shards that still need one.
     ///
     /// During one survey, knowledge may move from an acceptor that has not answered yet to one that has, and the former
     /// may then lose its disk. Two surveys with the same boot IDs rule that out.
-    async fn plan_epoch(&self, scope: Scope, roster: &Roster, surveys: &[Survey<'_>]) -> EpochPlan {
+    pub(super) async fn plan_epoch(&self, roster: &Roster, surveys: &[Survey<'_>]) -> EpochPlan {
         let confirm_survey = async |survey: &Survey<'_>| {
             let is_unchanged = roster.get_shard(survey.shard) == survey.roster.get_shard(survey.shard);
             let expected = survey.select_participants().filter(|_| is_unchanged)?;
             let servers = Vec::from_iter(expected.iter().map(|&(server, _)| server));
-            let participants =
-                self.survey_shard(roster, survey.shard, &servers, ACCEPTOR_TIMEOUTS).await.select_participants()?;
+            let participants = self
+                .survey_shard(roster, survey.shard, survey.planner, &servers, ACCEPTOR_TIMEOUTS)
+                .await
+                .select_participants()?;
             participants.iter().all(|boot| expected.contains(boot)).then_some((survey.shard, participants))
         };
         let (mut boot_ids, mut shards) = (BTreeMap::new(), Vec::new());
@@ -176,13 +199,14 @@ impl Recovery {
                 shards.push((shard, participants.into_iter().map(|(server, _)| server).collect()));
             }
         }
-        EpochPlan { scope, boot_ids: boot_ids.into_iter().collect(), shards }
+        EpochPlan { boot_ids: boot_ids.into_iter().collect(), shards }
     }
 
     async fn survey_shard<'a>(
         &self,
         roster: &'a Roster,
         shard: ShardId,
+        planner: Planner,
         servers: &[PeerId],
         timeouts: RangeInclusive<Duration>,
     ) -> Survey<'a> {
@@ -197,7 +221,7 @@ impl Recovery {
         let mut replies = FuturesUnordered::from_iter(servers.map(read_state));
         let round_trip = self.client.get_newest_group(shard).map(|group| group.round_trip).unwrap_or_default();
         let grace_deadline = self.environment.get_time() + *timeouts.start() + round_trip * 3;
-        let mut survey = Survey { roster, shard, reports: BTreeMap::new(), lost_servers, absent_servers };
+        let mut survey = Survey { roster, shard, planner, reports: BTreeMap::new(), lost_servers, absent_servers };
         while !survey.has_ready_quorum() {
             let is_sufficient = survey.select_participants().is_some();
             let timeout =
@@ -240,38 +264,29 @@ impl Recovery {
         }
     }
 
-    /// Begins an epoch in the shards of `surveys`, through the log that decides the epochs of `scope`.
+    /// Begins an epoch in the shards of `surveys`, by a roster record.
     ///
     /// A transfer that is under way may still make such a shard ready, and the epoch then stops it. So this server does
     /// not report ready until the slot is decided.
-    async fn decide_epoch(&self, scope: Scope, surveys: &[Survey<'_>]) {
+    async fn decide_epoch(&self, surveys: &[Survey<'_>]) {
         let (_suspension, mut proposed_slot) = (self.suspend_readiness(), 0);
-        let log = match scope {
-            Scope::HashShards | Scope::Home(_) => LogId::Roster,
-        };
-        match self.commit_plan(log, scope, surveys, &mut proposed_slot).await {
+        match self.commit_plan(surveys, &mut proposed_slot).await {
             Ok(()) => tracing::info!("shards without a ready quorum continue in a new epoch"),
             Err(CommitError::Refused(())) => {}
             Err(CommitError::Consensus(cause)) => tracing::debug!(%cause, "cannot begin an epoch"),
         }
-        while let Err(cause) = self.proposer.fill_slot(log, proposed_slot, STEP_TIMEOUT).await {
+        while let Err(cause) = self.proposer.fill_slot(LogId::Roster, proposed_slot, STEP_TIMEOUT).await {
             tracing::debug!(proposed_slot, %cause, "cannot decide the slot of an epoch");
             self.environment.sleep(RETRY_DELAY).await;
         }
     }
 
     /// Plans after the promises. A server that starts later sees those, and decides the slot before it reports ready.
-    async fn commit_plan(
-        &self,
-        log: LogId,
-        scope: Scope,
-        surveys: &[Survey<'_>],
-        proposed_slot: &mut Slot,
-    ) -> Result<(), CommitError<()>> {
-        let request = self.proposer.build_control_request(log);
+    async fn commit_plan(&self, surveys: &[Survey<'_>], proposed_slot: &mut Slot) -> Result<(), CommitError<()>> {
+        let request = self.proposer.build_control_request(LogId::Roster);
         let mut commit = self.proposer.begin_commit(request, QueueWait::WhileProgressing).await?;
         while let Step::Build(context) = commit.prepare().await? {
-            let plan = self.plan_epoch(scope, &context.roster, surveys).await;
+            let plan = self.plan_epoch(&context.roster, surveys).await;
             let change = Some(plan).filter(|plan| !plan.shards.is_empty()).map(RosterChange::BeginEpoch);
             let change = change.filter(|change| self.roster.validate_change(change).is_ok());
             if change.is_some() {

@@ -107,7 +107,7 @@ impl Recovery {
                 && roster.epochs.get_newest_id(shard) == epoch
                 && !get_remaining_time().is_zero()
             {
-                let change = self.roster.wait_for_version(roster.version + 1);
+                let change = self.roster.wait_for_change(&roster);
                 _ = self.environment.run_with_timeout(get_remaining_time(), change).await;
                 roster = self.roster.get_roster();
             }

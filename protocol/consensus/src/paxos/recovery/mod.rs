@@ -11,6 +11,7 @@ mod handover;
 mod learning;
 mod lease_expiry;
 mod lease_rounds;
+mod local_epochs;
 mod maintenance;
 mod roster_finalization;
 mod sources;
@@ -24,7 +25,7 @@ use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::select;
+use futures::future::{OptionFuture, join, select};
 use meshdrive_core::environment::Environment;
 use meshdrive_core::ids::{Generation, PeerId, ShardId};
 use meshdrive_core::roster::{PeerKind, Roster};
@@ -149,7 +150,7 @@ impl Recovery {
                 }
             }
             self.environment.spawn(self.clone().delete_retired_shards(retired_shards));
-            roster = self.roster.wait_for_version(roster.version + 1).await;
+            roster = self.roster.wait_for_change(&roster).await;
         }
     }
 
@@ -181,6 +182,9 @@ impl Recovery {
             // The roster log has no encrypted records, and so no cutover.
             return self.maintain_readiness(shard, generation).await;
         }
-        select(pin!(self.maintain_readiness(shard, generation)), pin!(self.drive_cutovers(shard, generation))).await;
+        let is_home = self.roster.get_roster().get_shard_volume(shard).is_some();
+        let local_epochs = OptionFuture::from(is_home.then(|| Box::pin(self.begin_local_epochs(shard, generation))));
+        let endless_tasks = pin!(join(self.drive_cutovers(shard, generation), local_epochs));
+        select(pin!(self.maintain_readiness(shard, generation)), endless_tasks).await;
     }
 }

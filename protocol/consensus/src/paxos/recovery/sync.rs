@@ -65,7 +65,7 @@ impl Recovery {
         loop {
             let (request, roster) = (self.acceptor.link_syncs.requests.listen(), self.roster.get_roster());
             if self.list_unattested_shards().is_empty() {
-                select(request, pin!(self.roster.wait_for_version(roster.version + 1))).await;
+                select(request, pin!(self.roster.wait_for_change(&roster))).await;
                 continue;
             }
             // Generations begin together, and one round can serve them all.

@@ -92,8 +92,9 @@ impl RosterStore {
         source: PeerId,
         timeout: Duration,
     ) -> Result<Arc<Roster>, RosterError> {
-        let roster = self.fetch_version(position.version, source, timeout).await?;
-        self.check_position(position, source).map(|()| roster)
+        self.fetch_version(position.version, source, timeout).await?;
+        self.check_position(position, source)?;
+        self.fetch_local_epochs(position, source, timeout).await
     }
 
     /// Fails if this peer's log has another record at `position`, which `source` has sent.
@@ -109,7 +110,7 @@ impl RosterStore {
 
     /// Catches up with `source` in the background, if its roster at `position` is newer or on another branch.
     pub fn observe_position(&self, position: RosterPosition, source: PeerId) {
-        if position.version > self.get_roster().version {
+        if position.version > self.get_roster().version || self.may_lack_local_epochs(position) {
             self.compare_logs(source);
         }
         self.check_position(position, source).ok();
@@ -138,10 +139,15 @@ impl RosterStore {
     fn locate_fork(&self, &ForkQuery { first_version, ref record_ids }: &ForkQuery) -> ForkReport {
         let roster = self.get_roster();
         let mut positions = (first_version..=roster.version).zip(record_ids);
-        let fork = positions.find(|&(version, &record_id)| roster.contradicts(RosterPosition { version, record_id }));
+        let fork = positions.find(|&(version, &record_id)| {
+            roster.contradicts(RosterPosition { version, record_id, local_epoch_digest: 0 })
+        });
         let describe_record = |(version, _): (RosterVersion, _)| {
             let record_id = roster.record_ids[version as usize - 1];
-            Some((RosterPosition { version, record_id }, self.get_record(version)?.ballot.counter))
+            Some((
+                RosterPosition { version, record_id, local_epoch_digest: 0 },
+                self.get_record(version)?.ballot.counter,
+            ))
         };
         ForkReport { version: roster.version, fork: fork.and_then(describe_record) }
     }
@@ -229,6 +235,6 @@ impl RosterStore {
 
     pub(super) fn get_position_at(&self, version: RosterVersion) -> RosterPosition {
         let record_id = self.get_roster().get_record_id(version);
-        RosterPosition { version, record_id: record_id.unwrap_or(0) }
+        RosterPosition { version, record_id: record_id.unwrap_or(0), local_epoch_digest: 0 }
     }
 }

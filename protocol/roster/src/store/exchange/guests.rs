@@ -72,6 +72,7 @@ impl RosterStore {
             is_forked: false,
             records,
             lost_statements: Vec::new(),
+            local_epochs: Vec::new(),
             missed_recovery,
         })
     }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use meshdrive_core::epoch::EpochId;
 use meshdrive_core::ids::{BootId, Generation, PeerId, ShardId};
 use meshdrive_core::roster::{AcceptorSet, Roster, Shard};
 use meshdrive_roster::ACCEPTOR_COUNT;
@@ -10,10 +11,20 @@ use crate::heads::list_active_acceptors;
 use crate::paxos::messages::epochs::{GenerationReport, StateReport};
 use crate::paxos::recovery::MIN_PARTICIPANT_COUNT;
 
+/// Who would begin the epoch.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Planner {
+    /// An acceptor of the roster log. It also replaces a local epoch that works.
+    Roster,
+    /// An acceptor of the home, which begins a local epoch.
+    Home,
+}
+
 /// The reports about one shard.
 pub struct Survey<'a> {
     pub roster: &'a Roster,
     pub shard: ShardId,
+    pub planner: Planner,
     pub reports: BTreeMap<PeerId, StateReport>,
     /// The servers that an admin has declared lost.
     pub lost_servers: Vec<PeerId>,
@@ -60,7 +71,14 @@ impl Survey<'_> {
         let has_state = participants.iter().any(|(_, report)| has_state(report));
         (is_covered && has_state && self.is_stalled()).then_some(())?;
         // A server that was not restored hands back the saves that the acceptors have lost.
-        for (server, report) in others {
+        let is_superseded = |report: &StateReport| {
+            let mut epochs = self.roster.epochs.list_epochs(self.shard).iter();
+            // Later acceptors may have gone on without a local epoch that their predecessors knew.
+            epochs.any(|it| {
+                Some(it.id) == report.state_epoch && it.id.is_local() && it.first_generation < row.complete_generation
+            })
+        };
+        for (server, report) in others.into_iter().filter(|(_, it)| self.accepts_other_states() && !is_superseded(it)) {
             let rank_state =
                 |report: &StateReport| report.state_epoch.and_then(|id| self.roster.epochs.find_depth(self.shard, id));
             let is_redundant = |(_, other): &(_, &StateReport)| {
@@ -77,9 +95,20 @@ impl Survey<'_> {
         Some(participants.into_iter().map(|(&server, report)| (server, report.boot_id)).collect())
     }
 
-    /// Returns whether the newest generation can decide records.
+    /// Returns whether a server that is no acceptor may supply heads. None does to a local epoch's state.
+    pub fn accepts_other_states(&self) -> bool {
+        let acceptors = list_active_acceptors(self.roster, self.shard);
+        let mut reports = acceptors.iter().filter_map(|acceptor| self.reports.get(acceptor));
+        !reports.any(|report| report.state_epoch.is_some_and(EpochId::is_local))
+    }
+
+    fn replaces_local_epoch(&self) -> bool {
+        self.planner == Planner::Roster && self.roster.epochs.get_newest_id(self.shard).is_local()
+    }
+
+    /// Returns whether the newest generation can decide records, and should go on.
     pub fn has_ready_quorum(&self) -> bool {
-        self.has_quorum(self.get_row().get_generation(), is_ready)
+        !self.replaces_local_epoch() && self.has_quorum(self.get_row().get_generation(), is_ready)
     }
 
     /// Returns whether catch-ups and handovers cannot give the newest generation a ready quorum.
@@ -87,18 +116,20 @@ impl Survey<'_> {
         let (row, epoch) = (self.get_row(), self.roster.epochs.get_newest_epoch(self.shard));
         let (newest, first) = (row.get_generation(), self.roster.epochs.get_first_generation(self.shard));
         let oldest = first.max(row.complete_generation);
+        let is_running =
+            |(server, boot_id): &(PeerId, BootId)| self.reports.get(server).is_some_and(|it| it.boot_id == *boot_id);
+        let is_local = epoch.is_some_and(|epoch| epoch.id.is_local());
+        let can_merge = (if is_local { first == newest } else { row.complete_generation < first })
+            && epoch.is_some_and(|epoch| epoch.participants.iter().all(is_running));
         let can_catch_up = |generation| {
             row.is_founding_generation(generation)
                 || generation == 0 && self.iterate_reports(0).all(|report| report.is_first_run)
                 || self.has_quorum(generation, |report| report.is_caught_up)
+                || is_local && can_merge
         };
-        let is_running =
-            |(server, boot_id): &(PeerId, BootId)| self.reports.get(server).is_some_and(|it| it.boot_id == *boot_id);
-        let can_merge =
-            row.complete_generation < first && epoch.is_some_and(|epoch| epoch.participants.iter().all(is_running));
         let has_source = can_merge || self.has_state_in(oldest);
         let can_become_ready = can_catch_up(newest) && can_catch_up(oldest) && has_source;
-        !(self.has_ready_quorum() || can_become_ready)
+        self.replaces_local_epoch() || !(self.has_ready_quorum() || can_become_ready)
     }
 
     /// Returns whether an acceptor of `generation` has its state, in the newest epoch.
