@@ -235,6 +235,23 @@ fn pinned_objects_of_a_pack_that_is_deleted_while_open_are_reported() {
 }
 
 #[test]
+fn no_object_is_retained_in_a_pack_that_was_deleted_while_open() {
+    // Small objects are copied to a durable pack, and large ones stay in that of the cache.
+    for length in [KIB, MIB] {
+        let directory = tempfile::tempdir().unwrap();
+        let store = open_store(directory.path(), u64::MAX);
+        block_on(store.retain(Retention::Pin, &put_objects(&store, 0..1, KIB))).unwrap();
+        put_objects(&store, 1..2, length);
+        list_packs(directory.path()).iter().for_each(|path| std::fs::remove_file(path).unwrap());
+        let ids = put_objects(&store, 2..10, length);
+        // Each failure seals one deleted pack.
+        assert_eq!((0..3).find_map(|_| block_on(store.retain(Retention::Pin, &ids)).ok()), Some(Vec::new()));
+        block_on(store.check_pack_files());
+        assert!(ids.iter().all(|&id| store.is_retained(Retention::Pin, id)), "objects of {length} bytes");
+    }
+}
+
+#[test]
 fn loss_count_rises_only_with_a_loss_and_survives_restarts() {
     let directory = tempfile::tempdir().unwrap();
     let reopen_store = || open_store(directory.path(), MIB);

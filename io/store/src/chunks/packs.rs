@@ -196,6 +196,13 @@ impl Packs {
             if self.files.io_mode == IoMode::ThreadPool {
                 self.disk.record_sync(start_time.elapsed());
             }
+            // An open descriptor goes on writing and syncing a deleted file.
+            let result = result.and_then(|()| match run_disk_call(|| self.files.read_length(pack)) {
+                Some(0) if copies.iter().any(|copy| copy.extent.pack == pack && copy.extent.length > 0) => {
+                    Err(io::ErrorKind::NotFound.into())
+                }
+                _ => Ok(()),
+            });
             if let Err(error) = result {
                 let mut index = self.index.lock();
                 index.seal_pack(pack);
