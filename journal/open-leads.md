@@ -104,3 +104,13 @@ Model-run independent testers noted these at the named builds. Later commits may
 | **A panic.** The `field` run of `benchmarks/goals.sh` (seed 62, 88d4f1c) ended with Rust's note on backtraces. The script had deleted the log, so the process is unknown. Such a run also exceeds the script's 90 s, as fd01d72 does when two run at once. | Not reproduced. |
 | With placement merged, collecting one file took 58,508 reads at 47,000 chunks in one run. Four runs before that merge took about 600. | Not explained. A clean restart took 363 reads in that run. |
 | On the mount, `ogr2ogr` once could not open the `.shx` that it had just created, at a load average of 90. | Not reproduced in 1,400 such creations. By reading, the late release of the closed `.shx` made it count as an ordinary file, which fails the repeated `open`. That race is closed, but it is not shown to be the cause. |
+
+## From tests that had failed once under load
+
+| Test | Result |
+| --- | --- |
+| `outage_is_not_reported_as_an_expired_version` | The test was wrong: with a retention of 1 s, a slow setup let the servers really expire the version. It failed in 20 of 24 runs, 6 at once on 2 cores. It now runs in the simulator. |
+| `outage_is_not_reported_as_corruption` | 12 of 12 runs passed, 4 at once on 2 cores. |
+| `replication_chains_…` | They had 90 s in all, whatever the CPU time, and 6 of 6 runs exceeded that on 2 shared cores. They now fail if 45 s move no byte, or at twice the bytes of a copy on every server. |
+| `pin_with_corrupt_or_deleted_packs_…` got one 503 offline | Not reproduced. A cause that fits is fixed: objects were retained in an open pack whose file was deleted, and dropped by the next check. A sync now fails for such a pack. |
+| 32 uploads of 4 MiB through 4 servers, on one core with 6 busy loops | **Open.** With a debug build, and a load of 40 to 140 on 32 cores, 8 and 15 failed after minutes with "more servers are needed". That is the symptom of [K56](bug-k56-uploads-on-starved-cpu.md), whose fix waits a bounded time. It was not run with a release build on a core of its own. |

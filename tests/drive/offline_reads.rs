@@ -104,22 +104,3 @@ async fn path_from_the_root_to_a_pin_can_be_listed() -> Result<()> {
     }
     Ok(())
 }
-
-#[tokio::test]
-async fn outage_is_not_reported_as_an_expired_version() -> Result<()> {
-    let mut spec = FleetSpec::new(1, 5, 0);
-    spec.extra.insert("retention".to_owned(), "1s".into());
-    let (fleet, drives) = launch_drives(spec).await?;
-    // The reader gets the records of both versions, but no content.
-    let reader = &drives[4];
-    fleet.peers[4].kill()?;
-    let first = save_file(&drives[0], "file", None, &build_content(1, 2_000_000)).await?;
-    save_file(&drives[0], "file", Some(&first), b"").await?;
-    fleet.peers[4].start()?;
-    fleet.wait_until_ready().await?;
-    fleet.peers[..4].iter().try_for_each(|server| server.kill())?;
-    tokio::time::sleep(Duration::from_millis(1100)).await;
-    let result = read_file(reader, "file", ReadOptions { version: Some(1), ..build_offline_options() }).await;
-    assert!(matches!(result, Err(DriveError::Unavailable(_))), "{:?}", result.map(|content| content.len()));
-    Ok(())
-}

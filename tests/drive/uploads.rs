@@ -6,7 +6,9 @@ use meshdrive_core::interface::Drive;
 use meshdrive_testbed::wan::LinkClass;
 use meshdrive_testbed::{FleetSpec, retry_until_ok};
 
-use crate::support::{LONG_TIMEOUT, build_content, launch_drives, parse_path, read_latest, save_file};
+use crate::support::{
+    LONG_TIMEOUT, build_content, count_object_bytes, launch_drives, parse_path, read_latest, save_file,
+};
 
 /// Just above the largest save that is not streamed.
 const LENGTH: usize = 1_200_000;
@@ -14,11 +16,22 @@ const LENGTH: usize = 1_200_000;
 async fn save_concurrently_on_all_peers(mut spec: FleetSpec) -> Result<()> {
     // The limit makes the uploads queue for their connections.
     spec.peers.iter_mut().for_each(|peer| peer.upload_limit = Some(100_000_000));
-    let (_fleet, drives) = launch_drives(spec).await?;
+    let (fleet, drives) = launch_drives(spec).await?;
     let content = build_content(1, LENGTH);
     let paths: Vec<String> = (0..120).map(|index| format!("file-{index}")).collect();
     let saves = paths.iter().zip(drives.iter().cycle()).map(|(path, drive)| save_file(drive, path, None, &content));
-    tokio::time::timeout(LONG_TIMEOUT, try_join_all(saves)).await.context("the uploads did not finish")??;
+    // A slow machine needs any time for them. A deadlock moves no byte, and a livelock too many.
+    let (mut saves, mut byte_count) = (try_join_all(saves), 0.0);
+    let max_byte_count = (2 * fleet.peers.len() * paths.len() * LENGTH) as f64;
+    loop {
+        if let Ok(result) = tokio::time::timeout(LONG_TIMEOUT / 2, &mut saves).await {
+            break result.map(drop)?;
+        }
+        let byte_counts = try_join_all(fleet.peers.iter().map(|peer| count_object_bytes(peer, "received"))).await?;
+        let earlier_count = std::mem::replace(&mut byte_count, byte_counts.iter().sum());
+        ensure!(byte_count > earlier_count, "the uploads have stalled after {byte_count} bytes");
+        ensure!(byte_count < max_byte_count, "the uploads have not finished after {byte_count} bytes");
+    }
     assert!(read_latest(&drives[1], &paths[0]).await? == content);
     Ok(())
 }

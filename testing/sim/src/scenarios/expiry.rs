@@ -54,6 +54,29 @@ fn version_stays_expired_with_two_servers_down_and_a_longer_retention() {
     assert!(results.iter().all(is_not_found) && duration < DEFAULT_TIMEOUT / 20, "{results:?} after {duration:?}");
 }
 
+#[test]
+fn outage_is_not_reported_as_an_expired_version() {
+    const RETENTION: Duration = Duration::from_secs(60);
+    let simulation = Simulation::new(1);
+    let cluster =
+        start_topology(&simulation, Topology { retention_seconds: RETENTION.as_secs(), ..build_topology(5, 2) });
+    // The reader gets the records of both versions, but no content.
+    let reader = PeerId(4);
+    cluster.stop_peer(reader, World::crash_peer);
+    save_two_versions(&simulation, &cluster);
+    deliver_only(&simulation, |message| message.method != Method::FETCH_OBJECTS);
+    cluster.start_peer(reader);
+    simulation.run_for(RETENTION / 2);
+    (0..reader.0).for_each(|server| cluster.stop_peer(PeerId(server), World::crash_peer));
+    simulation.run_for(RETENTION * 2);
+    let options = ReadOptions { version: Some(1), consistency: Consistency::Offline, ..Default::default() };
+    let result = simulation.block_on(async {
+        let file = cluster.get_services(reader).unwrap().open_file(&parse_path("a"), options).await?;
+        file.read_range(0..1, DEFAULT_TIMEOUT).await.map(drop)
+    });
+    assert!(matches!(result, Err(DriveError::Unavailable(_))), "{result:?}");
+}
+
 /// Releases the first version of `file_key` on every server with no record of that, and keeps caches from serving it.
 fn discard_first_version(simulation: &Simulation, cluster: &Cluster, file_key: FileKey) {
     simulation.run_for(Duration::from_secs(1));
