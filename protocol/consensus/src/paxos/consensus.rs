@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::Stream;
 use meshdrive_core::content::ContentHolder;
 use meshdrive_core::environment::Environment;
-use meshdrive_core::ids::PeerId;
+use meshdrive_core::ids::{PeerId, ShardId};
 use meshdrive_roster::RosterStore;
 use prometheus_client::registry::Registry;
 
@@ -55,6 +55,10 @@ impl Consensus {
         let events = EventSender::new();
         let roster_lease = Arc::new(RosterLease::new(reader.environment.clone()));
         let acceptor = Acceptor::start(reader.clone(), holder, events.clone());
+        let weak_acceptor = Arc::downgrade(&acceptor);
+        let is_ready =
+            move || weak_acceptor.upgrade().is_some_and(|acceptor| !acceptor.is_catching_up(ShardId::ROSTER));
+        reader.roster.set_readiness_probe(is_ready);
         let find_downtime = Arc::new(find_downtime);
         let shared_function = find_downtime.clone();
         let predicate = Box::new(move |server| shared_function(server).is_some());

@@ -346,3 +346,50 @@ fn backups_of_retired_servers_do_not_roll_the_roster_back() {
         assert!(drive.get_roster(id.0).version >= position.version && !drive.get_roster(id.0).contradicts(position));
     }
 }
+
+/// Gives 6 servers two roster branches that differ in one acceptor, so that each has 3 of its acceptors. Returns the servers
+/// of the undone branch and those of the later one.
+///
+/// After the later one has begun, only 2 servers get old disks. The third one of the undone branch has been cut off since the restore.
+fn split_roster_acceptors(drive: &mut Drive) -> [[u32; 3]; 2] {
+    let roster = drive.get_roster(ADMIN);
+    let acceptors = Vec::from_iter(roster.roster_shard.get_acceptor_set().acceptors.iter().map(|id| id.0));
+    let (spare, mut undone_backups) = ((2..8).find(|id| !acceptors.contains(id)).unwrap(), Vec::new());
+    undo_without(drive, spare, |drive| {
+        let name = format!("peer-{}", acceptors[4]);
+        drive.simulation.block_on(drive.get_membership(ADMIN).set_draining(&name, true, TIMEOUT)).unwrap();
+        drive.simulation.run_for(TIMEOUT * 2);
+        undone_backups = create_backups(drive, acceptors[..2].iter().copied());
+    });
+    drive.simulation.block_on(drive.get_membership(ADMIN).set_role("member-1", Role::Admin, TIMEOUT)).unwrap();
+    restore_backups(drive, &undone_backups);
+    [[acceptors[0], acceptors[1], spare], [acceptors[2], acceptors[3], acceptors[4]]]
+}
+
+fn count_discarded_branches(drive: &Drive, servers: [u32; 3]) -> [u32; 3] {
+    servers.map(|id| drive.get_store(id).count_discarded_branches())
+}
+
+#[test]
+fn branch_that_cannot_start_yields_to_one_with_other_acceptors_that_works() {
+    let mut drive = Drive::start(6);
+    let groups = split_roster_acceptors(&mut drive);
+    converge_peers(&mut drive);
+    assert_eq!(groups.map(|servers| count_discarded_branches(&drive, servers)), [[1; 3], [0; 3]]);
+    assert!(save_file(&drive, WRITER, 1, 1));
+}
+
+#[test]
+fn branches_with_other_acceptors_that_both_cannot_start_are_reported_and_decide_nothing() {
+    let mut drive = Drive::start(6);
+    let groups = split_roster_acceptors(&mut drive);
+    (2..8).for_each(|id| drive.start_peer(id));
+    drive.heal_network();
+    drive.simulation.run_for(TIMEOUT * 3);
+    drive.follow_roster_branches();
+    assert_eq!(groups.map(|servers| count_discarded_branches(&drive, servers)), [[0; 3]; 2]);
+    for id in 2..8 {
+        assert_eq!(drive.get_store(id).list_forked_acceptors().len(), 2);
+        assert!(!save_file(&drive, id, 1, id.into()));
+    }
+}

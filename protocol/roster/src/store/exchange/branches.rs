@@ -4,8 +4,8 @@
 //! retired cannot roll it back.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use event_listener::Event;
@@ -27,6 +27,8 @@ const MAX_COMPARED_RECORDS: usize = 16_384;
 const QUERY_TIMEOUT: Duration = Duration::from_secs(4);
 /// The pause after a comparison with the acceptors.
 const COMPARISON_PAUSE: Duration = Duration::from_millis(500);
+/// A cold start can omit one acceptor, but not this many.
+const BLOCKING_ACCEPTOR_COUNT: usize = 2;
 
 #[derive(Default)]
 pub(super) struct Branches {
@@ -37,6 +39,10 @@ pub(super) struct Branches {
     changes: Event,
     /// The acceptors that had another branch at the last comparison.
     forked_acceptors: Mutex<Vec<PeerId>>,
+    /// Whether there were any, and a quorum of the others was ready. The comparisons go on until there are none.
+    has_ready_quorum: AtomicBool,
+    /// Returns whether this peer may vote in the roster log, if it is an acceptor.
+    readiness_probe: OnceLock<Box<dyn Fn() -> bool + Send + Sync>>,
 }
 
 /// Asks where the receiver's log first differs from the sender's, whose last records have these IDs.
@@ -51,6 +57,9 @@ struct ForkReport {
     version: RosterVersion,
     /// The receiver's first record that differs, and the counter of its ballot.
     fork: Option<(RosterPosition, u64)>,
+    is_ready: bool,
+    /// See [`Branches::has_ready_quorum`].
+    has_ready_quorum: bool,
 }
 
 impl Request for ForkQuery {
@@ -83,6 +92,11 @@ impl RosterStore {
         self.environment.serve(self, async |this: Arc<Self>, _, query| this.locate_fork(&query));
         self.environment.spawn(self.clone().pull_from_suspected_peers());
         self.environment.spawn(self.clone().compare_branches());
+    }
+
+    /// Sets the function that returns whether this peer's acceptor may vote in the roster log.
+    pub fn set_readiness_probe(&self, probe: impl Fn() -> bool + Send + Sync + 'static) {
+        self.exchange.branches.readiness_probe.get_or_init(|| Box::new(probe));
     }
 
     /// Like [`Self::fetch_version`], but fails if this peer's log has another record at `position`.
@@ -149,7 +163,13 @@ impl RosterStore {
                 self.get_record(version)?.ballot.counter,
             ))
         };
-        ForkReport { version: roster.version, fork: fork.and_then(describe_record) }
+        let branches = &self.exchange.branches;
+        ForkReport {
+            version: roster.version,
+            fork: fork.and_then(describe_record),
+            is_ready: branches.readiness_probe.get().is_some_and(|is_ready| is_ready()),
+            has_ready_quorum: branches.has_ready_quorum.load(Ordering::Relaxed),
+        }
     }
 
     async fn compare_branches(self: Arc<Self>) {
@@ -191,11 +211,22 @@ impl RosterStore {
             winner = group_forks(&reports).into_iter().find(has_quorum);
         }
         let forked_acceptors = reports.iter().filter(|(_, report)| report.fork.is_some());
-        *self.exchange.branches.forked_acceptors.lock() = forked_acceptors.map(|(&acceptor, _)| acceptor).collect();
+        let forked_acceptors = Vec::from_iter(forked_acceptors.map(|(&acceptor, _)| acceptor));
+        let ready_count = reports.values().filter(|report| report.fork.is_none() && report.is_ready).count();
+        let (has_ready_quorum, branches) = (ready_count >= set.get_quorum_size(), &self.exchange.branches);
+        branches.has_ready_quorum.store(has_ready_quorum && !forked_acceptors.is_empty(), Ordering::Relaxed);
+        *branches.forked_acceptors.lock() = forked_acceptors;
         let is_complete =
             set.acceptors.iter().all(|&acceptor| reports.contains_key(&acceptor) || self.is_lost(acceptor));
         let may_break_tie = is_complete && set.acceptors.contains(&self.environment.peer_id);
-        let winner = winner.map(|((version, _), holders)| (version, holders));
+        // Branches with different acceptors can both have a quorum of holders. One that can never start again yields to one
+        // that works.
+        let is_working = |(_, holders): &(_, Holders)| {
+            holders.acceptors.iter().filter(|acceptor| reports[acceptor].has_ready_quorum).count()
+                >= BLOCKING_ACCEPTOR_COUNT
+        };
+        let working = group_forks(&reports).into_iter().find(is_working).filter(|_| may_break_tie && !has_ready_quorum);
+        let winner = winner.or(working).map(|((version, _), holders)| (version, holders));
         winner.or_else(|| may_break_tie.then(|| self.break_tie(&reports)).flatten())
     }
 
