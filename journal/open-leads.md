@@ -98,7 +98,7 @@ Model-run independent testers noted these at the named builds. Later commits may
 | Two of the simulator's 20,000 seeds never ended. An upload whose remote holders were all down replaced them by each other without a pause. | It now pauses once it has made an attempt for each server. |
 | Seed 16477: a holder released its surplus 1 s after a receipt that its writer still trusted, and the writer was one of the 3 keepers. | A release now waits for at least 3 s. That rests on a timer; a keeper should not count if it wrote the version. |
 | `get` kept needless copies while its peer restarted, because the status of a version now needs live holders. | It waits up to 8 s for the peer, once. |
-| `failed_copy_does_not_restart_the_retention_period` failed at its setup. The copy probably found the released objects in a cache. | The test drops fetches during that request. |
+| `failed_copy_does_not_restart_the_retention_period` failed at its setup. The copy probably found the released objects in a cache. | The test drops fetches during that request. In a model-run review, it still failed without the retention state that precedes a copy. |
 | The fault test of `sync` under Wine once left 3 `.meshdrive-partial-` files, at a load average of 200. | Not reproduced under Wine. A file was tried once for each scan, 30 minutes apart, and stayed if it was locked, or left by a later failure. `sync` now tries each one whenever it is idle, and also deletes a read-only one. |
 | An uncontended directory move once got "concurrent writes aborted each attempt", at a load average of 230. | Not reproduced. |
 | **A panic.** The `field` run of `benchmarks/goals.sh` (seed 62, 88d4f1c) ended with Rust's note on backtraces. The script had deleted the log, so the process is unknown. Such a run also exceeds the script's 90 s, as fd01d72 does when two run at once. | Not reproduced. |
@@ -111,6 +111,6 @@ Model-run independent testers noted these at the named builds. Later commits may
 | --- | --- |
 | `outage_is_not_reported_as_an_expired_version` | The test was wrong: with a retention of 1 s, a slow setup let the servers really expire the version. It failed in 20 of 24 runs, 6 at once on 2 cores. It now runs in the simulator. |
 | `outage_is_not_reported_as_corruption` | 12 of 12 runs passed, 4 at once on 2 cores. |
-| `replication_chains_…` | They had 90 s in all, whatever the CPU time, and 6 of 6 runs exceeded that on 2 shared cores. They now fail if 45 s move no byte, or at twice the bytes of a copy on every server. |
+| `replication_chains_…` | They had 90 s in all, whatever the CPU time, and 6 of 6 runs exceeded that on 2 shared cores. They now fail if 45 s move no byte, or at twice the bytes of a copy on every server, and passed once in 108 s. At low priority on such cores, the one with 4 servers still failed in 5 of 5 runs: with 429 or "more servers are needed" in the 3 whose errors were kept. |
 | `pin_with_corrupt_or_deleted_packs_…` got one 503 offline | Not reproduced. A cause that fits is fixed: objects were retained in an open pack whose file was deleted, and dropped by the next check. A sync now fails for such a pack. |
 | 32 uploads of 4 MiB through 4 servers, on one core with 6 busy loops | **Open.** With a debug build, and a load of 40 to 140 on 32 cores, 8 and 15 failed after minutes with "more servers are needed". That is the symptom of [K56](bug-k56-uploads-on-starved-cpu.md), whose fix waits a bounded time. It was not run with a release build on a core of its own. |
