@@ -11,9 +11,10 @@ use serde::{Deserialize, Serialize};
 use crate::arguments::parse_drive_path;
 use crate::peer_selection::PeerLocation;
 use crate::sync::registry::check_disjoint_roots;
-use crate::sync::root_arguments::{create_roots, parse_exclusion};
+use crate::sync::root_arguments::create_roots;
 use crate::sync::roots::Roots;
 use crate::text_input::read_text;
+use crate::transfer::exclusions::parse_exclusion;
 
 pub const SETTINGS_FILE: &str = "settings.toml";
 const MAX_SETTINGS_BYTES: u64 = 1 << 20;

@@ -11,10 +11,14 @@ use rusqlite::{Connection, OptionalExtension, params};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::record_keys::{RecordKey, build_local_key, get_legacy_key};
 use crate::transfer::copy_origin::CopyOrigin;
 use crate::transfer::tree_origin::TreeOrigin;
 
-const SCHEMA: &str = "CREATE TABLE IF NOT EXISTS records_v1 (key BLOB PRIMARY KEY, json TEXT NOT NULL) WITHOUT ROWID;";
+// `records_v1` has the rows of earlier releases, until they are written again.
+const SCHEMA: &str = "
+    CREATE TABLE IF NOT EXISTS records_v1 (key BLOB PRIMARY KEY, json TEXT NOT NULL) WITHOUT ROWID;
+    CREATE TABLE IF NOT EXISTS records_v2 (key BLOB PRIMARY KEY, json TEXT NOT NULL) WITHOUT ROWID;";
 
 /// The permission bits on both sides after the last transfer. They differ by the umask, so only a change from these
 /// values is a `chmod`.
@@ -104,7 +108,7 @@ impl CopyRecords {
         self.write_value(self.build_file_id_key(remote_path, new_path), &(etag, file_id))
     }
 
-    fn build_file_id_key(&self, remote_path: &DrivePath, local_path: &Path) -> [u8; 32] {
+    fn build_file_id_key(&self, remote_path: &DrivePath, local_path: &Path) -> RecordKey {
         hash_key(&format!("file_id/{}/{}", self.history_id, remote_path.fold()), local_path)
     }
 
@@ -116,6 +120,26 @@ impl CopyRecords {
         self.write_value(hash_key("tree", directory), origin)
     }
 
+    /// Returns whether a move of the directory `source` to `destination`, in another volume, has begun and not ended.
+    pub fn is_move_unfinished(&self, source: &VersionInfo, destination: &DrivePath) -> Result<bool> {
+        Ok(self.read_value(self.build_move_key(source, destination))?.unwrap_or(false))
+    }
+
+    pub fn set_move_unfinished(
+        &self,
+        source: &VersionInfo,
+        destination: &DrivePath,
+        is_unfinished: bool,
+    ) -> Result<()> {
+        let key = self.build_move_key(source, destination);
+        if is_unfinished { self.write_value(key, &true) } else { self.remove_value(key) }
+    }
+
+    fn build_move_key(&self, source: &VersionInfo, destination: &DrivePath) -> RecordKey {
+        let directory_id = source.directory_id.as_deref().unwrap_or_default();
+        hash_key(&format!("move/{}/{directory_id}/{}", self.history_id, destination.fold()), Path::new(""))
+    }
+
     /// Returns the modification time that the directory `local_path` had after its last transfer.
     pub fn get_directory_time(&self, remote_path: &DrivePath, local_path: &Path) -> Result<Option<i64>> {
         self.read_value(self.build_time_key(remote_path, local_path))
@@ -125,7 +149,7 @@ impl CopyRecords {
         self.write_value(self.build_time_key(remote_path, local_path), &modified_ns)
     }
 
-    fn build_time_key(&self, remote_path: &DrivePath, local_path: &Path) -> [u8; 32] {
+    fn build_time_key(&self, remote_path: &DrivePath, local_path: &Path) -> RecordKey {
         hash_key(&format!("time/{}/{}", self.history_id, remote_path.fold()), local_path)
     }
 
@@ -154,7 +178,7 @@ impl CopyRecords {
 
     /// Returns the [`CopyOrigin::source_hash`] of `remote_path`.
     pub fn hash_source(&self, remote_path: &DrivePath) -> [u8; 32] {
-        self.build_key(remote_path, Path::new(""))
+        *get_legacy_key(&self.build_key(remote_path, Path::new("")))
     }
 
     /// Returns whether the file at `local_path` is older than the last `get` of `remote_path` to there. The base of
@@ -177,27 +201,40 @@ impl CopyRecords {
                 .into_iter()
                 .chain(["link", "origin", "present", "file_id"].map(|scope| hash_key(scope, path)))
         });
-        let connection = self.connection.lock();
-        let mut statement = connection.prepare_cached("UPDATE OR REPLACE records_v1 SET key = ?2 WHERE key = ?1")?;
-        Ok(old_keys.zip(new_keys).try_for_each(|keys| statement.execute(keys).map(drop))?)
+        old_keys.zip(new_keys).try_for_each(|(old_key, new_key)| {
+            let Some(value) = self.read_value::<serde_json::Value>(old_key)? else { return Ok(()) };
+            self.write_value(new_key, &value).and_then(|()| self.remove_value(old_key))
+        })
     }
 
-    fn build_key(&self, remote_path: &DrivePath, local_path: &Path) -> [u8; 32] {
+    fn build_key(&self, remote_path: &DrivePath, local_path: &Path) -> RecordKey {
         hash_key(&format!("{}/{}", self.history_id, remote_path.fold()), local_path)
     }
 
-    fn read_value<T: DeserializeOwned>(&self, key: [u8; 32]) -> Result<Option<T>> {
+    fn read_value<T: DeserializeOwned>(&self, key: RecordKey) -> Result<Option<T>> {
         let connection = self.connection.lock();
-        let mut statement = connection.prepare_cached("SELECT json FROM records_v1 WHERE key = ?1")?;
-        let json: Option<String> = statement.query_row([key], |row| row.get(0)).optional()?;
+        let mut statement = connection.prepare_cached(
+            "SELECT json FROM records_v2 WHERE key = ?1 UNION ALL SELECT json FROM records_v1 WHERE key = ?2",
+        )?;
+        let json: Option<String> =
+            statement.query_row(params![key, get_legacy_key(&key)], |row| row.get(0)).optional()?;
         Ok(json.as_deref().map(serde_json::from_str).transpose()?)
     }
 
-    fn write_value(&self, key: [u8; 32], value: &impl Serialize) -> Result<()> {
+    fn write_value(&self, key: RecordKey, value: &impl Serialize) -> Result<()> {
         let connection = self.connection.lock();
-        let mut statement = connection.prepare_cached("INSERT OR REPLACE INTO records_v1 VALUES (?1, ?2)")?;
+        let mut statement = connection.prepare_cached("INSERT OR REPLACE INTO records_v2 VALUES (?1, ?2)")?;
         let result = statement.execute(params![key, serde_json::to_string(value)?]);
         result.map(drop).with_context(|| self.describe_write_failure())
+    }
+
+    fn remove_value(&self, key: RecordKey) -> Result<()> {
+        let connection = self.connection.lock();
+        let remove_rows = || {
+            connection.prepare_cached("DELETE FROM records_v1 WHERE key = ?1")?.execute([get_legacy_key(&key)])?;
+            connection.prepare_cached("DELETE FROM records_v2 WHERE key = ?1")?.execute([key])
+        };
+        remove_rows().map(drop).with_context(|| self.describe_write_failure())
     }
 
     fn describe_write_failure(&self) -> String {
@@ -209,6 +246,6 @@ pub fn get_time_ns() -> i64 {
     jiff::Timestamp::now().as_nanosecond().try_into().unwrap_or(i64::MAX)
 }
 
-fn hash_key(scope: &str, local_path: &Path) -> [u8; 32] {
-    blake3::hash(&[scope.as_bytes(), b"\0", local_path.as_os_str().as_encoded_bytes()].concat()).into()
+fn hash_key(scope: &str, local_path: &Path) -> RecordKey {
+    build_local_key(&[scope.as_bytes(), b"\0"].concat(), local_path)
 }

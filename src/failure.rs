@@ -181,6 +181,6 @@ fn suggest_merge(current: &VersionInfo) -> Vec<String> {
 }
 
 /// The leading `/` keeps a name that starts with `-` from being read as an option.
-fn quote_path(path: &DrivePath) -> String {
+pub fn quote_path(path: &DrivePath) -> String {
     quote_argument(&format!("/{path}"))
 }

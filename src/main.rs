@@ -9,6 +9,7 @@ mod copy_records;
 mod failure;
 mod locations;
 mod peer_selection;
+mod record_keys;
 mod removal_keys;
 mod session;
 mod supervisor;

@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use meshdrive_client::{HttpDrive, read_at_least, retry_write};
 use meshdrive_core::interface::{
     Administration, Consistency, Drive, DriveError, DriveResult, Etag, FileKind, FileReader, ReadOptions, Status,
-    VersionInfo, WriteOptions,
+    VersionInfo, WriteOptions, find_volume,
 };
 use meshdrive_core::path::DrivePath;
 use serde::{Deserialize, Serialize};
@@ -135,7 +135,7 @@ impl Session {
         let result = self.get_version(path, None).await;
         // No read shows such a version, but the refusal of a deletion without a base names it.
         if let Err(DriveError::Unavailable(_)) = result
-            && is_ready_except_for_space(&self.drive.get_status().await?)
+            && is_path_available(&self.drive.get_status().await?, path)
             && let Err(DriveError::PreconditionRequired(current)) =
                 self.drive.delete_file(path, self.create_write_options(path, None)).await
         {
@@ -155,7 +155,7 @@ impl Session {
         }
         match self.find_local_version(path).await {
             // Only a file has content that can be lost.
-            Err(DriveError::Unavailable(_)) if is_ready_except_for_space(&self.drive.get_status().await?) => Ok(false),
+            Err(DriveError::Unavailable(_)) if is_path_available(&self.drive.get_status().await?, path) => Ok(false),
             result => Ok(result?.is_some_and(|info| info.kind == FileKind::Directory)),
         }
     }
@@ -164,6 +164,12 @@ impl Session {
 /// Returns whether the peer is ready, or would be if the servers had free space. It then reads and deletes as usual.
 pub fn is_ready_except_for_space(status: &Status) -> bool {
     status.ready || status.problems.iter().any(|problem| problem.code == "no_space")
+}
+
+/// Returns whether the peer reaches the servers of `path`. Those of a home are independent of all others.
+pub fn is_path_available(status: &Status, path: &DrivePath) -> bool {
+    let home = find_volume(&status.volumes, path).filter(|volume| volume.site.is_some());
+    home.map_or_else(|| is_ready_except_for_space(status), |home| home.available)
 }
 
 /// Returns whether a write on the version that this peer exposes has failed because that may not be the newest one.

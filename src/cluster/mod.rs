@@ -15,7 +15,11 @@ use crate::arguments::GlobalOptions;
 #[derive(Subcommand)]
 pub enum ClusterCommand {
     /// Run a drive of 6 servers at 3 sites on this machine until Ctrl-C. Its data is kept between runs
-    Up,
+    Up {
+        /// Add 2 servers at the site calama, and the volume camp with its home there
+        #[arg(long)]
+        home: bool,
+    },
     /// Write a data directory for each peer of a fleet file, without starting anything
     Init {
         /// The description of the drive and its peers
@@ -29,7 +33,7 @@ pub enum ClusterCommand {
 
 pub async fn run_cluster_command(command: ClusterCommand, options: &GlobalOptions) -> Result<()> {
     match command {
-        ClusterCommand::Up => up::run_local_drive(options).await,
+        ClusterCommand::Up { home } => up::run_local_drive(options, home).await,
         ClusterCommand::Init { fleet_file, output } => {
             for data_directory in initialize_cluster(&fleet_file, &output)? {
                 let path = data_directory.to_string_lossy();

@@ -9,13 +9,15 @@ use bytes::Bytes;
 use futures::TryStreamExt;
 use futures::future::join_all;
 use meshdrive_client::retry_write;
-use meshdrive_core::interface::{Administration, Drive, ReadOptions, Status, WriteMode, WriteOptions};
+use meshdrive_core::interface::{
+    Administration, Drive, NewVolume, ReadOptions, Status, WriteMode, WriteOptions, find_volume,
+};
 use meshdrive_core::path::DrivePath;
 use meshdrive_platform::{ShutdownSignals, open_directory_lock, terminate_child};
 use serde_json::json;
 use tokio::time::{Instant, sleep};
 
-use super::local_fleet::{PEERS, provision_if_missing};
+use super::local_fleet::{HOME_SITE, HOME_VOLUME, provision_if_missing};
 use super::peer_process::PeerProcess;
 use crate::arguments::GlobalOptions;
 use crate::locations::DEFAULT_PEER;
@@ -29,7 +31,7 @@ const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(50);
 const EXIT_POLL_INTERVAL: Duration = Duration::from_millis(500);
 const DEMONSTRATION_FILE: &str = "welcome.txt";
 
-pub async fn run_local_drive(options: &GlobalOptions) -> Result<()> {
+pub async fn run_local_drive(options: &GlobalOptions, has_home: bool) -> Result<()> {
     let selection = &options.selection;
     let directory = selection.data_directory.clone().map_or_else(|| selection.get_cluster_directory(), Ok)?;
     let directory = std::path::absolute(directory)?;
@@ -38,13 +40,14 @@ pub async fn run_local_drive(options: &GlobalOptions) -> Result<()> {
     ensure!(directory_lock.try_lock().is_ok(), "`cluster up` is already running in {}", directory.display());
 
     let mut signals = ShutdownSignals::install_handlers()?;
-    provision_if_missing(&directory)?;
-    let mut processes = PEERS.iter().map(|peer| PeerProcess::spawn(&directory, peer)).collect::<Result<Vec<_>>>()?;
+    let peers = provision_if_missing(&directory, has_home)?;
+    let mut processes =
+        peers.into_iter().map(|peer| PeerProcess::spawn(&directory, peer)).collect::<Result<Vec<_>>>()?;
     let result = tokio::select! {
         // Ctrl-C also reaches the peers, whose exit is then no failure.
         biased;
         _ = signals.receive_signal() => Ok(()),
-        result = supervise_peers(&mut processes, &directory, options.get_output_format()) => result,
+        result = supervise_peers(&mut processes, &directory, options.get_output_format(), has_home) => result,
     };
     for termination in join_all(processes.iter_mut().map(|process| terminate_child(&mut process.child))).await {
         termination?;
@@ -54,9 +57,17 @@ pub async fn run_local_drive(options: &GlobalOptions) -> Result<()> {
     Ok(options.get_output_format().print_result(&json!({"ready": false}), text)?)
 }
 
-async fn supervise_peers(processes: &mut Vec<PeerProcess>, directory: &Path, format: OutputFormat) -> Result<()> {
+async fn supervise_peers(
+    processes: &mut Vec<PeerProcess>,
+    directory: &Path,
+    format: OutputFormat,
+    has_home: bool,
+) -> Result<()> {
     let readiness = tokio::time::timeout(START_TIMEOUT, wait_until_ready(processes)).await;
     readiness.with_context(|| format!("the peers are not ready; their logs are in {}", directory.display()))??;
+    if has_home {
+        create_home(&processes[0]).await.with_context(|| format!("cannot create the volume {HOME_VOLUME}"))?;
+    }
     if format == OutputFormat::Json {
         let peers = processes.iter().map(|process| {
             let data_directory = process.data_directory.to_string_lossy();
@@ -70,7 +81,7 @@ async fn supervise_peers(processes: &mut Vec<PeerProcess>, directory: &Path, for
         if let Err(error) = demonstrate_save_and_read(writer, reader).await {
             print_diagnostic(format!("cannot append to {DEMONSTRATION_FILE}: {error:#}"));
         }
-        print_usage(directory, reader.peer.name)?;
+        print_usage(directory, reader.peer.name, if has_home { processes } else { &[] })?;
     }
     // A peer that the user kills stays down, so that they can watch the drive go on without it.
     while !processes.is_empty() {
@@ -145,11 +156,39 @@ async fn demonstrate_save_and_read(writer: &PeerProcess, reader: &PeerProcess) -
     Ok(print_line(format!("{} read it {elapsed_ms} ms after the save began: {:?}", reader.peer.name, text.trim_end()))?)
 }
 
-fn print_usage(directory: &Path, other_peer: &str) -> Result<()> {
+/// Creates the volume, unless an earlier run did.
+async fn create_home(admin: &PeerProcess) -> Result<()> {
+    let request = NewVolume { name: HOME_VOLUME.to_owned(), home: Some(HOME_SITE.to_owned()) };
+    if find_volume(&admin.client.get_status().await?.volumes, &HOME_VOLUME.parse()?).is_none() {
+        admin.client.create_volume(request, START_TIMEOUT).await?;
+    }
+    Ok(())
+}
+
+/// Returns the commands that show an outage of the home's uplink, or nothing without `processes`.
+fn format_outage_usage(program: &str, processes: &[PeerProcess]) -> String {
+    let (home, others): (Vec<_>, Vec<_>) = processes.iter().partition(|process| process.peer.site == HOME_SITE);
+    let Some(home_peer) = home.first().map(|process| process.peer.name) else { return String::new() };
+    let ids = Vec::from_iter(others.iter().filter_map(|process| Some(process.child.id()?.to_string()))).join(" ");
+    format!(
+        "
+The volume {HOME_VOLUME} has its home at {HOME_SITE}, which goes on saving there while the other sites are paused:
+
+  kill -STOP {ids}
+  {program} --peer {home_peer} put FILE {HOME_VOLUME}/
+  {program} --peer {home_peer} status
+  kill -CONT {ids}
+  {program} ls -l {HOME_VOLUME}
+"
+    )
+}
+
+fn print_usage(directory: &Path, other_peer: &str, home_processes: &[PeerProcess]) -> Result<()> {
     let is_default = find_default_peer().is_ok_and(|default_peer| default_peer == directory.join(DEFAULT_PEER));
     let export = format!("  export MESHDRIVE_CLUSTER_DIR={}\n", quote_argument(&directory.to_string_lossy()));
     let export = if is_default { "" } else { &export };
     let program = quote_argument(&std::env::args_os().next().unwrap_or_default().to_string_lossy());
+    let outage_usage = format_outage_usage(&program, home_processes);
     let usage = format!(
         "
 Ready. In another terminal (commands call {DEFAULT_PEER} unless --peer names another):
@@ -158,7 +197,7 @@ Ready. In another terminal (commands call {DEFAULT_PEER} unless --peer names ano
   {program} --peer {other_peer} ls -l
   {program} --peer {other_peer} cat {DEMONSTRATION_FILE}
   {program} status
-
+{outage_usage}
 Press Ctrl-C to stop every peer. The data is kept for the next run."
     );
     Ok(usage.lines().try_for_each(print_line)?)

@@ -48,7 +48,11 @@ pub async fn compare_trees(session: &Session, CheckArguments { local, path, at, 
     let options = ReadOptions { at, ..session.create_quorum_read_options() };
     let mut pairs = list_remote_entries(session, &path, options).await?;
     let (mut failures, secrets) = (Failures::new(session.format), Secrets::load(&session.location));
-    for entry in LocalTree::new(vec![Ok(UploadItem { local_path, remote_path: path, is_symlink: false })], &secrets) {
+    for entry in LocalTree::new(
+        vec![Ok(UploadItem { local_path, remote_path: path, is_symlink: false })],
+        &secrets,
+        &Default::default(),
+    ) {
         let result = match entry {
             Ok(LocalEntry::File(item)) => Ok((item, FileKind::File)),
             Ok(LocalEntry::Directory { item, .. }) => Ok((item, FileKind::Directory)),

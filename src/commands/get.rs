@@ -7,8 +7,8 @@ use std::path::{Path, PathBuf, is_separator};
 
 use anyhow::{Context, Result, bail};
 use clap::Args;
-use futures::{StreamExt, TryStreamExt, future, stream};
-use meshdrive_client::trees::list_snapshot;
+use futures::{StreamExt, TryStreamExt, stream};
+use meshdrive_client::trees::TreeListing;
 use meshdrive_client::{read_at_least, stream_across_outages};
 use meshdrive_core::interface::{Drive, FileKind};
 use meshdrive_core::path::DrivePath;
@@ -18,12 +18,14 @@ use crate::arguments::{STANDARD_STREAM, VersionSelection, parse_drive_path};
 use crate::failure::{Failures, SilentExit, create_usage_error};
 use crate::session::Session;
 use crate::terminal::format_size;
-use crate::transfer::batch::BatchOptions;
+use crate::transfer::batch::{BatchOptions, Outcome};
 use crate::transfer::canonicalize_parent;
+use crate::transfer::coalescer::wait_for_batches;
 use crate::transfer::congestion::CongestionRetries;
 use crate::transfer::directory_modes::LocalDirectories;
 use crate::transfer::download::Downloader;
 use crate::transfer::download::units::group_units;
+use crate::transfer::exclusions::{ExcludedPaths, ExclusionOptions};
 use crate::transfer::local_tree::DirectoryAttributes;
 use crate::transfer::respelling::Respeller;
 use crate::transfer::resumable_file::discard_all_downloads;
@@ -52,6 +54,8 @@ pub struct GetArguments {
     #[arg(long, short)]
     force: bool,
     #[command(flatten)]
+    exclusions: ExclusionOptions,
+    #[command(flatten)]
     batch: BatchOptions,
 }
 
@@ -77,6 +81,7 @@ pub async fn get_files(session: &Session, arguments: GetArguments) -> Result<()>
         result = download_path(session, arguments) => return result,
         signal = signals.receive_signal() => signal,
     };
+    wait_for_batches().await;
     // The other signals come from a shutdown or a lost terminal.
     if [Signal::INT, Signal::QUIT].contains(&signal) {
         discard_all_downloads();
@@ -85,7 +90,8 @@ pub async fn get_files(session: &Session, arguments: GetArguments) -> Result<()>
 }
 
 async fn download_path(session: &Session, arguments: GetArguments) -> Result<()> {
-    let GetArguments { source: CatArguments { path, selection }, local, recursive, force, batch } = arguments;
+    let GetArguments { source: CatArguments { path, selection }, local, recursive, force, exclusions, batch } =
+        arguments;
     let options = selection.to_read_options(session.timeout);
     let downloader = Downloader::open(session, options, force).await?;
     let get_info = |options| session.drive.get_info(&path, options);
@@ -94,6 +100,8 @@ async fn download_path(session: &Session, arguments: GetArguments) -> Result<()>
     let root = root.context(path.clone())?;
     let name = &path.iterate_names().next_back().map_or(".".to_owned(), escape_name);
     if root.kind == FileKind::Directory {
+        let mut excluded = ExcludedPaths::default();
+        excluded.add_tree(&exclusions, &path, local.as_deref().unwrap_or(name.as_ref()));
         let local_root = match local {
             _ if !recursive => bail!(create_usage_error(format!("/{path} is a directory: add --recursive"))),
             Some(local) if local.is_dir() => local.canonicalize()?,
@@ -106,7 +114,7 @@ async fn download_path(session: &Session, arguments: GetArguments) -> Result<()>
             }
         };
         let attributes = DirectoryAttributes { mode: root.mode, modified_ns: root.modified_ns };
-        return download_tree(&downloader, &batch, &path, attributes, &local_root).await;
+        return download_tree(&downloader, &batch, &path, attributes, &local_root, &excluded).await;
     }
     let local_path = match local {
         Some(local) if local.is_dir() || local.to_string_lossy().ends_with(is_separator) => local.join(name),
@@ -125,45 +133,59 @@ async fn download_tree(
     root: &DrivePath,
     root_attributes: DirectoryAttributes,
     local_root: &Path,
+    excluded: &ExcludedPaths,
 ) -> Result<()> {
     let root_depth = root.iterate_names().count();
     let directories = LocalDirectories::new(&downloader.records);
     directories.prepare_directory(root, local_root, root_attributes)?;
+    let is_excluded = |path: &DrivePath| excluded.contains_path(path);
+    let mut listing = TreeListing::list_once(&downloader.session.drive, root, downloader.options, &is_excluded).await;
+    let get_local_path =
+        |path: &DrivePath| local_root.join(PathBuf::from_iter(path.iterate_names().skip(root_depth).map(escape_name)));
+    // Copies that stay as they are need no agreement between the listings of their directories.
+    let files = listing.entries.iter().filter(|listed| listed.entry.kind == FileKind::File);
+    let untouched_copies =
+        downloader.list_untouched_copies(files.clone().map(|listed| (listed, get_local_path(&listed.path))))?;
+    if untouched_copies.len() < files.count() {
+        listing.complete_file_sets().await;
+    }
+    let is_untouched =
+        |listed: &TreeEntry| listed.entry.etag.is_some_and(|etag| untouched_copies.get(&listed.path) == Some(&etag));
     // Directories are created in the listing's order. Nothing is written below one that failed, which may be a link.
     let mut failed_directories = HashSet::new();
     let mut respeller = Respeller::new(&downloader.bases, &downloader.records);
-    let entries = list_snapshot(&downloader.session.drive, root, downloader.options).await;
-    let entries = stream::iter(entries).map_err(convert_listing_error).and_then(|TreeEntry { path, entry }| {
-        let local_path = local_root.join(PathBuf::from_iter(path.iterate_names().skip(root_depth).map(escape_name)));
-        future::ready(match entry.kind {
-            _ if local_path.ancestors().any(|ancestor| failed_directories.contains(ancestor)) => Ok(None),
-            FileKind::File => respeller
-                .respell_copy(&path, &local_path)
-                .context(path.clone())
-                .map(|()| Some((TreeEntry { path, entry }, local_path))),
-            FileKind::Directory => {
-                let attributes = DirectoryAttributes { mode: entry.mode, modified_ns: entry.modified_ns };
-                let result = respeller
-                    .respell_copy(&path, &local_path)
-                    .and_then(|()| directories.prepare_directory(&path, &local_path, attributes));
-                result.inspect_err(|_| _ = failed_directories.insert(local_path)).map(|()| None).context(path)
+    let (mut items, mut errors) = (Vec::new(), Vec::from_iter(listing.errors.into_iter().map(convert_listing_error)));
+    for listed in listing.entries {
+        let (TreeEntry { path, entry }, local_path) = (&listed, get_local_path(&listed.path));
+        if local_path.ancestors().any(|ancestor| failed_directories.contains(ancestor)) {
+            continue;
+        }
+        let mut result = if is_untouched(&listed) { Ok(()) } else { respeller.respell_copy(path, &local_path) };
+        if entry.kind == FileKind::Directory {
+            let attributes = DirectoryAttributes { mode: entry.mode, modified_ns: entry.modified_ns };
+            result = result.and_then(|()| directories.prepare_directory(path, &local_path, attributes));
+        }
+        match (result.with_context(|| path.clone()), entry.kind) {
+            (Ok(()), FileKind::File) => items.push((listed, local_path)),
+            (Ok(()), FileKind::Directory) => {}
+            (Err(error), _) => {
+                errors.push(error);
+                failed_directories.insert(local_path);
             }
-        })
-    });
-    let (mut items, mut errors) = (Vec::new(), Vec::new());
-    for entry in entries.collect::<Vec<_>>().await {
-        match entry {
-            Ok(item) => items.extend(item),
-            Err(error) => errors.push(Err(error)),
         }
     }
     let Downloader { bases, records, options, .. } = downloader;
     let origin =
         TreeOrigin::start_download(bases, records, records.hash_source(root), local_root, options.at.is_some())?;
     let retries = CongestionRetries::new(downloader.session.timeout);
-    let units = errors.into_iter().chain(group_units(items).into_iter().map(Ok));
-    let operations = stream::iter(units).map(async |unit| {
+    let mut units = group_units(items);
+    // The files of a home that is cut off wait for their timeouts, and many failures end the batch.
+    units.sort_by_cached_key(|items| items.iter().any(|(listed, _)| listed.entry.etag.is_none()));
+    let operations = stream::iter(units.into_iter().map(Ok).chain(errors.into_iter().map(Err))).map(async |unit| {
         let items = unit?;
+        if items.iter().all(|(listed, _)| is_untouched(listed)) {
+            return Ok(Outcome::Unit(items.iter().map(|_| Outcome::Unchanged).collect()));
+        }
         retries.run_transfer(async || downloader.download_unit_if_changed(&items).await).await
     });
     let mut failures = Failures::new(downloader.session.format);

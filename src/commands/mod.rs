@@ -3,6 +3,7 @@
 mod administration;
 mod check;
 mod conflicts;
+mod copy;
 mod enrolment;
 mod get;
 mod list;
@@ -110,6 +111,8 @@ pub enum ClientCommand {
     Check(check::CheckArguments),
     /// Create directories and their missing parents
     Mkdir(organize::MkdirArguments),
+    /// Copy files or trees within the drive, without sending their content
+    Cp(copy::CopyArguments),
     /// Move or rename a file or directory atomically
     Mv(organize::MoveArguments),
     /// Delete files or directories; their history remains
@@ -219,6 +222,7 @@ async fn run_client_command(command: ClientCommand, session: &Session) -> Result
         ClientCommand::Find(arguments) => list::find_entries(session, arguments).await,
         ClientCommand::Check(arguments) => check::compare_trees(session, arguments).await,
         ClientCommand::Mkdir(arguments) => organize::create_directories(session, arguments).await,
+        ClientCommand::Cp(arguments) => copy::copy_paths(session, arguments).await,
         ClientCommand::Mv(arguments) => organize::move_entry(session, arguments).await,
         ClientCommand::Rm(arguments) => remove::remove_paths(session, arguments).await,
         ClientCommand::Log(arguments) => log::list_history(session, arguments).await,

@@ -8,7 +8,9 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail};
 use clap::Args;
 use meshdrive_client::retry_write;
-use meshdrive_core::interface::{Drive, DriveError, MAX_FILE_SET_PARTS, NOT_SAVED, VersionInfo, WriteMode};
+use meshdrive_core::interface::{
+    Administration, Drive, DriveError, MAX_FILE_SET_PARTS, NOT_SAVED, VersionInfo, WriteMode,
+};
 use meshdrive_core::path::DrivePath;
 
 use self::trees::TreeUpload;
@@ -18,6 +20,7 @@ use crate::session::Session;
 use crate::terminal::format_size;
 use crate::transfer::batch::{BatchOptions, print_exclusion};
 use crate::transfer::canonicalize_parent;
+use crate::transfer::exclusions::{ExcludedPaths, ExclusionOptions};
 use crate::transfer::local_content::LocalContent;
 use crate::transfer::local_tree::{LocalEntry, LocalTree, UploadItem, convert_to_drive_name, convert_to_text};
 use crate::transfer::progress::create_progress_bar;
@@ -51,6 +54,8 @@ pub struct PutArguments {
     #[arg(long, short)]
     force: bool,
     #[command(flatten)]
+    exclusions: ExclusionOptions,
+    #[command(flatten)]
     batch: BatchOptions,
 }
 
@@ -69,6 +74,7 @@ pub async fn put_files(session: &Session, arguments: PutArguments) -> Result<()>
     if let [Err(_)] = &roots[..] {
         return roots.remove(0).map(drop);
     }
+    let excluded = list_excluded_paths(session, &arguments, &roots).await?;
     let policy = match (arguments.base, arguments.force) {
         (Some(_), _) if roots.len() > 1 => bail!(create_usage_error("--base applies to a single file")),
         (Some(version), _) => BasePolicy::Version(version),
@@ -79,17 +85,37 @@ pub async fn put_files(session: &Session, arguments: PutArguments) -> Result<()>
     let (secrets, progress) = (Secrets::load(&session.location), create_progress_bar(session.format));
     let uploader = Uploader { session, bases, records, secrets, policy, progress, lost_files: Default::default() };
     let versions = if arguments.atomic {
-        uploader.upload_file_set(&collect_file_set(session, LocalTree::new(roots, &uploader.secrets))?).await?
+        uploader
+            .upload_file_set(&collect_file_set(session, LocalTree::new(roots, &uploader.secrets, &excluded))?)
+            .await?
     } else if roots.len() == 1 && !arguments.recursive {
         let item = roots.remove(0)?;
         vec![uploader.upload_file(&item).await.map_err(add_write_outcome).context(item.remote_path)?]
     } else {
         let PutArguments { batch, delete: deletes_extra_entries, dry_run: is_dry_run, .. } = arguments;
-        let upload = TreeUpload { uploader: &uploader, batch: &batch, deletes_extra_entries, is_dry_run };
+        let upload =
+            TreeUpload { uploader: &uploader, batch: &batch, excluded: &excluded, deletes_extra_entries, is_dry_run };
         return upload.upload_trees(roots).await;
     };
     uploader.progress.finish_and_clear();
     versions.iter().try_for_each(|saved| print_saved(session, saved))
+}
+
+async fn list_excluded_paths(
+    session: &Session,
+    arguments: &PutArguments,
+    roots: &[Result<UploadItem>],
+) -> Result<ExcludedPaths> {
+    let mut excluded = ExcludedPaths::default();
+    for (source, root) in arguments.paths.iter().zip(roots) {
+        root.iter().for_each(|root| excluded.add_tree(&arguments.exclusions, &root.remote_path, source));
+    }
+    // Only the root directory has entries of several volumes.
+    let min_depth = roots.iter().flatten().map(|root| root.remote_path.iterate_names().count()).min();
+    if arguments.recursive && (min_depth == Some(0) || min_depth == Some(1) && roots.len() > 1) {
+        excluded.set_status(session.drive.get_status().await?);
+    }
+    Ok(excluded)
 }
 
 /// Says that nothing was saved, if a read before the write was unavailable. The peer says it for the write itself.

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use clap::Args;
 use futures::{StreamExt, stream};
 use indicatif::ProgressBar;
-use meshdrive_client::trees::{TreeMarks, check_single_tree};
+use meshdrive_client::trees::{TreeMarks, check_single_tree, group_by_unit};
 use meshdrive_client::{advance_base, retry_write};
 use meshdrive_core::interface::{
     Attributes, Drive, DriveError, DriveResult, Etag, FileKind, FileSetPart, PartChange, ReadOptions, VersionInfo,
@@ -21,7 +21,6 @@ use crate::failure::{EXIT_UNAVAILABLE, Failures, create_usage_error};
 use crate::session::{Session, is_outdated_prediction};
 use crate::terminal::print_diagnostic;
 use crate::transfer::batch::{BatchOptions, Outcome};
-use crate::transfer::units::group_by_unit;
 use crate::tree::{TreeEntry, list_tree};
 
 const MAX_CONCURRENT_MARKS: usize = 64;

@@ -25,8 +25,9 @@ use crate::failure::create_usage_error;
 use crate::locations::get_user_directory;
 use crate::supervisor::{describe_invalid_directories, run_supervisor};
 use crate::sync::registry::check_disjoint_roots;
-use crate::sync::root_arguments::{parse_exclusion, resolve_local_root};
+use crate::sync::root_arguments::resolve_local_root;
 use crate::terminal::print_diagnostic;
+use crate::transfer::exclusions::parse_exclusion;
 
 const LOG_FILE: &str = "meshdrive.log";
 const START_TIMEOUT: Duration = Duration::from_secs(60);

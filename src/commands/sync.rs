@@ -19,11 +19,12 @@ use crate::sync::engine::{Engine, PeerConnection, SyncOptions};
 use crate::sync::peer::HttpPeer;
 use crate::sync::registry::open_registered_store;
 use crate::sync::report::Notice;
-use crate::sync::root_arguments::{create_roots, parse_exclusion};
+use crate::sync::root_arguments::create_roots;
 use crate::sync::roots::Roots;
 use crate::sync::store::{Answer, compute_sync_id, select_state_directory, send_answer};
 use crate::terminal::{initialize_logging, print_diagnostic};
 use crate::transfer::batch::BatchOptions;
+use crate::transfer::exclusions::parse_exclusion;
 use crate::transfer::secrets::Secrets;
 
 const PEER_POLL_INTERVAL: Duration = Duration::from_millis(500);

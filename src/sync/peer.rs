@@ -5,8 +5,9 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use meshdrive_client::{HttpDrive, PossessionQuery};
 use meshdrive_core::interface::{Administration, DriveResult, FileReader, SyncStatus, VersionInfo};
+use meshdrive_core::path::DrivePath;
 
-use crate::session::is_ready_except_for_space;
+use crate::session::is_path_available;
 
 #[async_trait]
 pub trait PeerControl: Send + Sync {
@@ -18,8 +19,11 @@ pub trait PeerControl: Send + Sync {
     /// Returns an older version of a file that the user has had through another interface.
     async fn find_possession(&self, query: &PossessionQuery) -> DriveResult<Option<String>>;
 
-    /// Returns whether the peer runs and reaches the servers.
-    async fn is_ready(&self) -> bool;
+    /// Returns whether the peer runs and reaches the servers of `path`.
+    async fn is_ready(&self, path: &DrivePath) -> bool;
+
+    /// Returns the volumes that have a home, as far as the peer answers.
+    async fn list_homes(&self) -> Vec<DrivePath>;
 
     /// A report that is lost is repeated by the next.
     async fn report_status(&self, status: SyncStatus);
@@ -43,8 +47,13 @@ impl PeerControl for HttpPeer {
         self.drive.find_possession(query).await
     }
 
-    async fn is_ready(&self) -> bool {
-        self.drive.get_status().await.is_ok_and(|status| is_ready_except_for_space(&status))
+    async fn is_ready(&self, path: &DrivePath) -> bool {
+        self.drive.get_status().await.is_ok_and(|status| is_path_available(&status, path))
+    }
+
+    async fn list_homes(&self) -> Vec<DrivePath> {
+        let volumes = self.drive.get_status().await.into_iter().flat_map(|status| status.volumes);
+        volumes.filter(|volume| volume.site.is_some()).map(|volume| volume.path).collect()
     }
 
     async fn report_status(&self, status: SyncStatus) {

@@ -83,10 +83,10 @@ async fn wait_for_root_change(Executor { drive, control, .. }: &Executor, root: 
     }
 }
 
-/// Returns when it is worth trying the drive again after an outage.
-pub async fn wait_for_recovery(control: Arc<dyn PeerControl>) {
+/// Returns when it is worth trying `path` again after an outage.
+pub async fn wait_for_recovery(control: Arc<dyn PeerControl>, path: DrivePath) {
     let wait_until_ready = async {
-        while !control.is_ready().await {
+        while !control.is_ready(&path).await {
             sleep(RETRY_INTERVAL).await;
         }
     };

@@ -1,35 +1,16 @@
 //! Turns the directories and exclusions that a user names into [`Roots`].
 
-use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result};
 use meshdrive_core::path::DrivePath;
 
 use super::roots::Roots;
-use crate::arguments::parse_drive_path;
 use crate::failure::create_usage_error;
 use crate::peer_selection::PeerLocation;
+use crate::transfer::exclusions::list_excluded_keys;
 use crate::transfer::local_tree::list_drive_mount_points;
 use crate::transfer::secrets::Secrets;
-
-pub fn parse_exclusion(text: &str) -> Result<DrivePath> {
-    let path = parse_drive_path(&text.replace(std::path::MAIN_SEPARATOR, "/"))?;
-    if path.is_root() || text.contains(['*', '?']) {
-        bail!("expected the path of a subdirectory or file, without wildcards");
-    }
-    Ok(path)
-}
-
-/// Returns the keys of `exclusions`. One that begins with one of `local_paths` also counts as an absolute path.
-fn list_excluded_keys(exclusions: &[DrivePath], local_paths: &[PathBuf]) -> Vec<String> {
-    let mut keys = BTreeSet::from_iter(exclusions.iter().map(DrivePath::fold));
-    for root in local_paths.iter().filter_map(|path| parse_exclusion(path.to_str()?).ok()) {
-        let prefix = format!("{}/", root.fold());
-        keys.extend(exclusions.iter().filter_map(|path| path.fold().strip_prefix(&prefix).map(str::to_owned)));
-    }
-    keys.into_iter().collect()
-}
 
 /// Resolves the symbolic links in the existing part of `path`, so that a missing directory keeps its identifier.
 pub fn resolve_local_root(path: &Path) -> Result<PathBuf> {

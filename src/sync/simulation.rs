@@ -63,8 +63,12 @@ impl PeerControl for SimulatedSync {
         self.0.possessions.find_older_version(&*self.0.services, Interface::Sync, query).await
     }
 
-    async fn is_ready(&self) -> bool {
+    async fn is_ready(&self, _: &DrivePath) -> bool {
         !self.0.is_offline()
+    }
+
+    async fn list_homes(&self) -> Vec<DrivePath> {
+        Vec::new()
     }
 
     async fn report_status(&self, _: SyncStatus) {}

@@ -22,7 +22,7 @@ const DESCRIPTORS_PER_JOB: u64 = 4;
 /// For the databases, the runtime, listings and the further connections of large transfers.
 const RESERVED_DESCRIPTORS: u64 = 64;
 /// A transfer above this size is limited by bandwidth and not by round trips.
-const LARGE_FILE_BYTES: u64 = 1 << 20;
+pub const LARGE_FILE_BYTES: u64 = 1 << 20;
 /// More large transfers at once would only take more of the peer's memory.
 static LARGE_TRANSFER_SLOTS: Semaphore = Semaphore::const_new(4);
 

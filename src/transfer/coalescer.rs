@@ -4,10 +4,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use tokio::sync::{Semaphore, mpsc, oneshot};
+use tokio::sync::{RwLock, Semaphore, mpsc, oneshot};
 
 /// How long a batch waits for further calls while another batch runs. A lone call never waits.
 const FILL_DELAY: Duration = Duration::from_millis(4);
+
+/// The longest wait for the batches of an interrupted command. One that still waits for the peer has no files yet.
+const EXIT_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Each coalescer, and each of its running batches, holds a read lock.
+static ACTIVITY: RwLock<()> = RwLock::const_new(());
 
 pub struct BatchLimits {
     pub concurrent_batch_count: usize,
@@ -33,6 +39,7 @@ impl<Request: Send + 'static, Reply: Send + 'static> Coalescer<Request, Reply> {
         let (sender, mut calls) = mpsc::unbounded_channel::<Call<Request, Reply>>();
         let slots = Arc::new(Semaphore::new(concurrent_batch_count));
         tokio::spawn(async move {
+            let activity = Arc::new(ACTIVITY.read().await);
             while let Some(first_call) = calls.recv().await
                 && let Ok(slot) = slots.clone().acquire_owned().await
             {
@@ -49,9 +56,10 @@ impl<Request: Send + 'static, Reply: Send + 'static> Coalescer<Request, Reply> {
                         break;
                     }
                 }
+                batch.retain(|call| !call.reply_sender.is_closed());
                 let (requests, senders): (_, Vec<_>) =
                     batch.into_iter().map(|call| (call.request, call.reply_sender)).unzip();
-                let replies = process_batch(requests);
+                let (replies, activity) = (process_batch(requests), activity.clone());
                 tokio::spawn(async move {
                     let replies = replies.await;
                     drop(slot);
@@ -59,6 +67,7 @@ impl<Request: Send + 'static, Reply: Send + 'static> Coalescer<Request, Reply> {
                         .into_iter()
                         .zip(replies.into_iter().flatten())
                         .for_each(|(sender, reply)| _ = sender.send(reply));
+                    drop(activity);
                 });
             }
         });
@@ -71,6 +80,11 @@ impl<Request: Send + 'static, Reply: Send + 'static> Coalescer<Request, Reply> {
         self.0.send(Call { request, weight, reply_sender }).ok();
         reply.await.context("the batch of this file was interrupted")
     }
+}
+
+/// Waits until the coalescers that were dropped have deleted or installed their temporary files.
+pub async fn wait_for_batches() {
+    tokio::time::timeout(EXIT_TIMEOUT, ACTIVITY.write()).await.ok();
 }
 
 /// Runs `step` on a thread that may block.

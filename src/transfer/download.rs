@@ -34,7 +34,7 @@ use super::progress::create_progress_bar;
 use super::sidecars::{SidecarPaths, is_database, list_sidecars, read_sidecar_prefix};
 use crate::base_versions::{BaseVersion, BaseVersionStore};
 use crate::copy_records::CopyRecords;
-use crate::session::{Session, allow_missing, is_ready_except_for_space};
+use crate::session::{Session, allow_missing, is_path_available};
 use crate::terminal::{OutputFormat, print_diagnostic};
 use crate::tree::TreeEntry;
 
@@ -190,9 +190,9 @@ impl<'a> Downloader<'a> {
         // Such a download fails or is repeated in an outage anyway.
         let needs_quorum = self.options.consistency == Consistency::Latest;
         let drive = &self.session.drive;
-        let is_unready = async || drive.get_status().await.is_ok_and(|status| !is_ready_except_for_space(&status));
+        let is_unready = async || drive.get_status().await.is_ok_and(|status| !is_path_available(&status, remote_path));
         let wait_for_readiness = async || {
-            while !drive.get_status().await.is_ok_and(|status| is_ready_except_for_space(&status)) {
+            while !drive.get_status().await.is_ok_and(|status| is_path_available(&status, remote_path)) {
                 tokio::time::sleep(STATUS_POLL_INTERVAL).await;
             }
         };

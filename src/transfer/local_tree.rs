@@ -10,6 +10,7 @@ use meshdrive_core::interface::{DriveError, VersionInfo};
 use meshdrive_core::path::DrivePath;
 use meshdrive_platform::{get_mode, unescape_name};
 
+use super::exclusions::ExcludedPaths;
 use super::local_content::get_modified_ns;
 use super::partial_files::is_partial_name;
 use super::secrets::Secrets;
@@ -91,6 +92,7 @@ impl Collision {
 /// Yields each root and everything below it. An error concerns one entry, and the iteration continues after it.
 pub struct LocalTree<'a> {
     secrets: &'a Secrets,
+    excluded: &'a ExcludedPaths,
     /// Each element holds the local entries that have the same path on the drive.
     unvisited: Vec<Vec<UploadItem>>,
     ready: Vec<Result<LocalEntry>>,
@@ -100,10 +102,10 @@ pub struct LocalTree<'a> {
 
 impl<'a> LocalTree<'a> {
     /// A symbolic link is followed only if it is one of `roots`.
-    pub fn new(roots: Vec<Result<UploadItem>>, secrets: &'a Secrets) -> Self {
+    pub fn new(roots: Vec<Result<UploadItem>>, secrets: &'a Secrets, excluded: &'a ExcludedPaths) -> Self {
         let mut mount_points = list_drive_mount_points();
         mount_points.retain(|mount_point| roots.iter().flatten().all(|root| root.local_path != *mount_point));
-        let mut tree = Self { secrets, unvisited: Vec::new(), ready: Vec::new(), mount_points };
+        let mut tree = Self { secrets, excluded, unvisited: Vec::new(), ready: Vec::new(), mount_points };
         tree.enqueue_siblings(roots);
         tree
     }
@@ -112,7 +114,7 @@ impl<'a> LocalTree<'a> {
         let mut group_indexes = BTreeMap::new();
         let mut groups: Vec<Vec<UploadItem>> = Vec::new();
         for item in items {
-            match item {
+            match item.and_then(|item| self.excluded.check_reachable(&item.remote_path).map(|()| item)) {
                 Ok(item) => {
                     let index = *group_indexes.entry(item.remote_path.fold()).or_insert(groups.len());
                     groups.resize_with(groups.len().max(index + 1), Vec::new);
@@ -152,6 +154,12 @@ impl<'a> LocalTree<'a> {
         }
     }
 
+    fn is_excluded(&self, entry: &fs::DirEntry, remote_parent: &DrivePath) -> bool {
+        let find_path = || remote_parent.join(&unescape_name(&entry.file_name())?).ok();
+        self.excluded.has_path_below(remote_parent)
+            && find_path().is_some_and(|path| self.excluded.contains_path(&path))
+    }
+
     fn read_directory(&mut self, item: UploadItem, children: &mut Vec<Result<UploadItem>>) -> Result<LocalEntry> {
         if self.mount_points.contains(&item.local_path) {
             return Ok(LocalEntry::Excluded(item.local_path, "a drive is mounted there"));
@@ -166,7 +174,7 @@ impl<'a> LocalTree<'a> {
             let entry = entry.with_context(describe_failure)?;
             if is_partial_name(&entry.file_name()) && !entry.path().is_dir() {
                 self.ready.push(Ok(LocalEntry::Excluded(entry.path(), "it is a partial download")));
-            } else {
+            } else if !self.is_excluded(&entry, &item.remote_path) {
                 is_empty = false;
                 children.push(convert_entry(&entry, &item.remote_path));
             }

@@ -8,6 +8,7 @@ pub mod copy_origin;
 pub mod directory_modes;
 pub mod directory_syncs;
 pub mod download;
+pub mod exclusions;
 pub mod fetch;
 pub mod local_content;
 pub mod local_tree;
@@ -19,7 +20,6 @@ pub mod resumable_file;
 pub mod secrets;
 mod sidecars;
 pub mod tree_origin;
-pub mod units;
 pub mod upload;
 
 use std::path::{Path, PathBuf};

@@ -66,3 +66,17 @@ async fn removal_of_members_that_would_stop_all_saves_needs_force() -> Result<()
     user.retry_script(&format!("{command} --json status | grep -v '\"key_version\":1,'")).await?;
     Ok(())
 }
+
+#[tokio::test]
+async fn printed_commands_show_a_home_that_saves_through_an_outage() -> Result<()> {
+    let user = User::create(None)?;
+    let mut cluster = user.spawn_command("meshdrive cluster up --home")?;
+    let output = cluster.read_until("Ctrl-C").await?;
+    let commands = Vec::from_iter(output.lines().skip_while(|line| !line.contains("kill -STOP")).take(5));
+    let [pause, save, _, resume, list] = commands[..] else { panic!("{output}") };
+    user.retry_script("echo data > FILE; meshdrive --peer calama-1 ls camp").await?;
+    user.run_script(pause).await?;
+    let result = user.retry_script(save).await;
+    user.run_script(resume).await.and(result)?;
+    user.retry_script(&format!("{list} | grep FILE")).await.map(drop)
+}

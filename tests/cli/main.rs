@@ -31,5 +31,7 @@ mod sync_local_state;
 mod sync_passes;
 mod sync_processes;
 mod sync_safeguards;
+mod tree_copies;
 mod trees;
 mod user;
+mod volume_trees;

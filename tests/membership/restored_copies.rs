@@ -181,7 +181,7 @@ async fn get_checks_a_copy_whose_file_id_was_not_recorded() -> Result<()> {
     // Earlier releases recorded only the base version.
     let database_path =
         servers[0].data_directory.with_file_name("home").join(".local/share/meshdrive/local-copies.sqlite");
-    assert_ne!(rusqlite::Connection::open(database_path)?.execute("DELETE FROM records_v1", [])?, 0);
+    assert_ne!(rusqlite::Connection::open(database_path)?.execute("DELETE FROM records_v2", [])?, 0);
 
     restart_servers(servers, Peer::restore_disk).await?;
     for (path, content) in [("job/plan", "second"), ("job/plan", "third"), ("job/notes", "newer")] {

@@ -12,6 +12,7 @@ use meshdrive_platform::{escape_name, unescape_name};
 
 use crate::failure::Failures;
 use crate::session::allow_missing;
+use crate::transfer::exclusions::ExcludedPaths;
 use crate::transfer::local_tree::UploadItem;
 use crate::transfer::upload::Uploader;
 use crate::tree::{TreeEntry, list_tree};
@@ -72,6 +73,7 @@ impl Differences {
     pub async fn collect(
         uploader: &Uploader<'_>,
         roots: &[Result<UploadItem>],
+        excluded: &ExcludedPaths,
         lists_extra_entries: bool,
         failures: &mut Failures,
     ) -> Result<Self> {
@@ -81,8 +83,9 @@ impl Differences {
             false => ReadOptions { timeout: session.timeout, ..ReadOptions::default() },
         };
         let mut pairs = BTreeMap::new();
-        for UploadItem { local_path, remote_path, .. } in roots.iter().flatten().filter(|root| root.local_path.is_dir())
-        {
+        let is_compared = |path: &DrivePath| !excluded.contains_path(path) && excluded.check_reachable(path).is_ok();
+        let roots = roots.iter().flatten().filter(|root| root.local_path.is_dir() && is_compared(&root.remote_path));
+        for UploadItem { local_path, remote_path, .. } in roots {
             let info =
                 allow_missing(session.get_info_for_write(remote_path, options).await).context(remote_path.clone())?;
             if info.is_some_and(|info| info.kind == FileKind::Directory) {
@@ -102,7 +105,7 @@ impl Differences {
                 stream::iter(std::mem::take(&mut pairs)).map(list_pair).buffered(MAX_CONCURRENT_LISTINGS);
             while let Some(listing) = listings.next().await {
                 let Some((entries, local_entries, pair)) = failures.check_result(listing) else { continue };
-                for entry in entries {
+                for entry in entries.into_iter().filter(|entry| is_compared(&entry.path)) {
                     let matches = local_entries.get(&entry.path.fold()).map_or(&[][..], Vec::as_slice);
                     let child = if matches.iter().any(|local| local.kind == entry.entry.kind) {
                         differences.add_common_entry(uploader, &pair, &entry, matches)?
@@ -115,6 +118,7 @@ impl Differences {
                 }
             }
         }
+        differences.extra_entries.retain(|entry| entry.kind == FileKind::File || !excluded.has_path_below(&entry.path));
         Ok(differences)
     }
 

@@ -6,6 +6,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, anyhow, bail};
 use futures::{FutureExt, StreamExt, stream};
+use meshdrive_client::trees::group_by_unit;
 use meshdrive_client::{advance_base, retry_write};
 use meshdrive_core::interface::{Drive, DriveError, FileKind, MoveRequest, VersionInfo, WriteOptions};
 use meshdrive_core::path::DrivePath;
@@ -18,9 +19,9 @@ use crate::session::allow_missing;
 use crate::transfer::batch::{BatchOptions, Outcome};
 use crate::transfer::congestion::CongestionRetries;
 use crate::transfer::directory_modes::upload_directory;
+use crate::transfer::exclusions::ExcludedPaths;
 use crate::transfer::local_tree::{DirectoryAttributes, LocalEntry, LocalTree, UploadItem};
 use crate::transfer::tree_origin::TreeOrigin;
-use crate::transfer::units::group_by_unit;
 use crate::transfer::upload::units::group_units;
 use crate::transfer::upload::{BasePolicy, Uploader};
 
@@ -31,6 +32,7 @@ const DEFAULT_DIRECTORY_MODE: u32 = 0o755;
 pub struct TreeUpload<'a> {
     pub uploader: &'a Uploader<'a>,
     pub batch: &'a BatchOptions,
+    pub excluded: &'a ExcludedPaths,
     pub deletes_extra_entries: bool,
     pub is_dry_run: bool,
 }
@@ -40,7 +42,8 @@ impl TreeUpload<'_> {
     pub async fn upload_trees(&self, roots: Vec<Result<UploadItem>>) -> Result<()> {
         let mut failures = Failures::new(self.uploader.session.format);
         let Differences { mut extra_entries, respellings, renamed_copies } =
-            Differences::collect(self.uploader, &roots, self.deletes_extra_entries, &mut failures).await?;
+            Differences::collect(self.uploader, &roots, self.excluded, self.deletes_extra_entries, &mut failures)
+                .await?;
         let local_roots = Vec::from_iter(roots.iter().flatten().map(|root| root.local_path.clone()));
         for ExtraEntry { path, recorded_paths, .. } in
             extra_entries.iter_mut().filter(|entry| entry.kind == FileKind::File)
@@ -72,9 +75,14 @@ impl TreeUpload<'_> {
             }
             _ => false,
         };
-        let (blocked_entries, free_entries): (Vec<_>, Vec<_>) =
-            LocalTree::new(roots, &self.uploader.secrets).partition(is_blocked);
+        let (blocked_entries, mut free_entries): (Vec<_>, Vec<_>) =
+            LocalTree::new(roots, &self.uploader.secrets, self.excluded).partition(is_blocked);
+        // A home that is cut off is reported last, because that error would stop the saves of directories elsewhere.
+        let is_cut_off = |error: &anyhow::Error| matches!(error.downcast_ref(), Some(DriveError::Unavailable(_)));
+        let cut_off_entries =
+            Vec::from_iter(free_entries.extract_if(.., |entry| entry.as_ref().is_err_and(is_cut_off)));
         let mut is_saved = self.save_entries(free_entries, &mut failures).await;
+        cut_off_entries.into_iter().for_each(|entry| is_saved &= failures.check_result(entry).is_some());
         if is_saved {
             self.delete_entries(&blocking_entries, &mut failures).await;
             is_saved = blocked_entries.is_empty() || self.save_entries(blocked_entries, &mut failures).await;

@@ -5,6 +5,7 @@ use std::io;
 use std::time::Duration;
 
 use anyhow::{Result, anyhow, ensure};
+use futures::FutureExt;
 use meshdrive_client::is_outage;
 use meshdrive_core::interface::DriveError;
 use meshdrive_platform::is_sharing_violation;
@@ -48,14 +49,15 @@ pub struct Jobs {
     pub busy_keys: BTreeSet<Key>,
     /// The new files whose running pushes compare them with no removed file.
     pub uncompared_keys: BTreeSet<Key>,
-    /// Has a task while new jobs wait for the end of an outage.
-    pub recovery: JoinSet<()>,
+    /// The volumes whose new jobs wait for the end of an outage, and a task for each that returns it then.
+    recovering_volumes: BTreeSet<Key>,
+    pub recovery: JoinSet<Key>,
 }
 
 impl Jobs {
     pub fn new(max_count: usize) -> Self {
-        let (queue, tasks, busy_keys, uncompared_keys, recovery) = Default::default();
-        Self { max_count, queue, tasks, busy_keys, uncompared_keys, recovery }
+        let (queue, tasks, busy_keys, uncompared_keys, recovering_volumes, recovery) = Default::default();
+        Self { max_count, queue, tasks, busy_keys, uncompared_keys, recovering_volumes, recovery }
     }
 
     pub fn is_idle(&self) -> bool {
@@ -81,8 +83,26 @@ fn describe_recurring_error(error: &anyhow::Error) -> anyhow::Error {
 }
 
 impl Engine {
-    fn is_waiting_for_drive(&self) -> bool {
-        !self.jobs.recovery.is_empty() || self.is_single_pass && self.outage.is_some()
+    /// Returns whether an outage holds back the jobs in the volume of `key`.
+    pub(super) fn is_waiting_for_drive(&self, key: &str) -> bool {
+        let volume_key = self.tree.get_volume_key(key);
+        self.jobs.recovering_volumes.contains(volume_key)
+            || self.is_single_pass && self.outages.contains_key(volume_key)
+    }
+
+    fn record_outage(&mut self, key: &str, error: &DriveError) {
+        let volume_key = self.tree.get_volume_key(key).to_owned();
+        self.outages.insert(volume_key.clone(), error.clone());
+        if !self.is_waiting_for_drive(key) {
+            let path = self.roots.get_remote_path(&self.tree, &volume_key).unwrap_or_default();
+            self.jobs.recovering_volumes.insert(volume_key.clone());
+            self.jobs.recovery.spawn(wait_for_recovery(self.executor.control.clone(), path).map(|()| volume_key));
+        }
+    }
+
+    pub(super) fn finish_recovery(&mut self, volume_key: &str) {
+        self.jobs.recovering_volumes.remove(volume_key);
+        self.needs_plan = true;
     }
 
     pub(super) fn queue_jobs(&mut self, actions: Vec<Action>) {
@@ -123,10 +143,13 @@ impl Engine {
         // A job's intents refer to the records as they are now.
         self.executor.store.save_records(&mut self.tree)?;
         while self.jobs.tasks.len() < self.jobs.max_count
-            && !self.is_waiting_for_drive()
             && self.next_scan_time.is_some()
             && let Some(Job { action, mut parts }) = self.jobs.queue.pop_front()
         {
+            if self.is_waiting_for_drive(&action.get_keys()[0]) {
+                action.get_keys().iter().for_each(|key| _ = self.jobs.busy_keys.remove(key));
+                continue;
+            }
             if let Action::RecoverDatabase(_) = action {
                 // On this thread, so that no scan opens its files.
                 self.finish_job((action, recover_database(&parts)))?;
@@ -182,7 +205,7 @@ impl Engine {
                     self.follow_rename(&key, file_id)?;
                 }
                 for notice in notices {
-                    self.outage = None;
+                    self.outages.remove(self.tree.get_volume_key(&action.get_keys()[0]));
                     self.has_met_conflict |= notice.is_conflict();
                     (self.handle_notice)(&notice);
                 }
@@ -257,12 +280,7 @@ impl Engine {
             }
             LeaseHeld(_) => self.lease_holders.request_query(action.get_keys()[0].clone()),
             StaleLease(_) => {}
-            _ if is_outage(error) || *error == OutcomeUnknown => {
-                self.outage = Some(error.clone());
-                if !self.is_waiting_for_drive() {
-                    self.jobs.recovery.spawn(wait_for_recovery(self.executor.control.clone()));
-                }
-            }
+            _ if is_outage(error) || *error == OutcomeUnknown => self.record_outage(&action.get_keys()[0], error),
             _ => return (MAX_FAILURE_DELAY, false),
         }
         (

@@ -6,7 +6,7 @@ mod observations;
 mod pauses;
 mod status;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -96,8 +96,8 @@ pub struct Engine {
     locked_keys: BTreeSet<Key>,
     /// The files that stay on the drive, because the user has given them a name that is not saved.
     unsaved_rename_keys: BTreeSet<Key>,
-    /// The last failure of the peer or the drive, until something succeeds.
-    outage: Option<DriveError>,
+    /// By [`Tree::get_volume_key`], the last failure of the peer or the drive, until something succeeds there.
+    outages: BTreeMap<Key, DriveError>,
     needs_plan: bool,
     needs_report: bool,
     /// When the last plan began, and when the next may.
@@ -143,7 +143,7 @@ impl Engine {
             lease_holders: LeaseHolders::new(drive.clone(), roots.clone(), peer_name, timeout),
             locked_keys: BTreeSet::new(),
             unsaved_rename_keys: BTreeSet::new(),
-            outage: None,
+            outages: BTreeMap::new(),
             needs_plan: true,
             needs_report: true,
             plan_times: [Instant::now(); 2],
@@ -205,7 +205,7 @@ impl Engine {
                 Some(event) = events.recv() => self.handle_remote_event(event),
                 Some(listing) = self.listings.tasks.join_next() => self.finish_listing(listing?)?,
                 Some(job) = self.jobs.tasks.join_next() => self.finish_jobs(job?)?,
-                Some(_) = self.jobs.recovery.join_next() => self.needs_plan = true,
+                Some(volume_key) = self.jobs.recovery.join_next() => self.finish_recovery(&volume_key?),
                 Some(key) = self.lease_holders.receive_answer() => self.handle_lease_change(&key)?,
                 () = change_signal.notified(), if !self.needs_plan => self.needs_plan = true,
                 () = sleep_until(plan_time.map_or(tick_time, |time| time.min(tick_time))) => {}
@@ -290,12 +290,16 @@ impl Engine {
         self.restore_remote_root();
         let now = Instant::now();
         self.delays.remove_ended(&self.tree, now);
-        if self.delays.failures.is_empty() && self.listings.is_current {
-            self.outage = None;
-        }
+        self.outages.retain(|volume_key, _| {
+            let mut failed_keys = self.delays.failures.keys();
+            !self.listings.current_volumes.contains(volume_key)
+                || failed_keys.any(|key| self.tree.get_volume_key(key) == volume_key)
+        });
         (self.needs_plan, self.needs_report) = (false, true);
-        if self.next_scan_time.is_some() && self.listings.is_current {
-            let is_delayed = |key: &str| self.delays.is_delayed(key, now);
+        if self.next_scan_time.is_some() && !self.listings.current_volumes.is_empty() {
+            let is_delayed = |key: &str| {
+                self.delays.is_delayed(key, now) || !self.is_listing_current(key) || self.is_waiting_for_drive(key)
+            };
             let mut plan =
                 plan_actions(&self.tree, &Schedule { busy_keys: &self.jobs.busy_keys, is_delayed: &is_delayed });
             self.unsaved_rename_keys.clear();

@@ -5,10 +5,11 @@ use std::hash::{BuildHasher, RandomState};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use meshdrive_client::retry_write;
 use meshdrive_core::interface::{
-    Consistency, DirectoryEntry, DriveError, FileId, ReadOptions, VersionRef, WriteOptions,
+    Consistency, DirectoryEntry, DriveError, FileId, ReadOptions, VersionInfo, VersionRef, WriteOptions,
 };
 use meshdrive_core::path::DrivePath;
 use tokio::task::JoinSet;
@@ -42,6 +43,8 @@ pub struct Listing {
     result: Result<Vec<DirectoryEntry>>,
     /// An update for each recorded version that the listing does not descend from.
     undone_versions: Vec<Update>,
+    /// The root directories of the homes, if the drive's root directory cannot be listed.
+    home_roots: Vec<VersionInfo>,
 }
 
 #[derive(Default)]
@@ -52,8 +55,9 @@ pub struct Listings {
     pub failures: BTreeMap<Key, (Instant, anyhow::Error)>,
     /// Whether a listing that begins now stays current through events.
     is_enabled: bool,
-    /// Whether every directory has been tried since then, and the root has been listed.
-    pub is_current: bool,
+    /// By [`crate::sync::model::Tree::get_volume_key`], the volumes of which every directory has been tried since then,
+    /// and the root has been listed.
+    pub current_volumes: BTreeSet<Key>,
     availability_check_time: Option<Instant>,
 }
 
@@ -139,7 +143,28 @@ async fn list_undone_versions(
     updates
 }
 
+/// Describes the root directories of the homes. They are final, so no quorum is needed.
+async fn list_home_roots(Executor { drive, control, timeout, .. }: &Executor) -> Vec<VersionInfo> {
+    let options = ReadOptions { consistency: Consistency::Offline, timeout: *timeout, ..ReadOptions::default() };
+    let paths = control.list_homes().await;
+    join_all(paths.iter().map(|path| drive.get_info(path, options))).await.into_iter().flatten().collect()
+}
+
 impl Engine {
+    /// Returns whether the listings of the volume of `key` are current.
+    pub(super) fn is_listing_current(&self, key: &str) -> bool {
+        self.listings.current_volumes.contains(self.tree.get_volume_key(key))
+    }
+
+    /// Returns whether every directory is listed, except in volumes that cannot be listed now.
+    pub(super) fn are_reachable_volumes_listed(&self) -> bool {
+        let is_failed = |key: &str| self.listings.failures.contains_key(key);
+        self.tree.get_unlisted_keys().iter().all(|key| {
+            !self.tree.get_volume_keys().is_empty()
+                && self.tree.iterate_volume_ancestors(key).chain([key.as_str()]).any(is_failed)
+        })
+    }
+
     /// Returns whether a version with `file_id` at `key` shows that a directory above it was replaced.
     fn is_in_other_directory(&self, key: &str, file_id: FileId) -> bool {
         let known_id = self.tree.get_node(key).remote.as_ref().map(|remote| &remote.file_id);
@@ -233,7 +258,7 @@ impl Engine {
             RemoteEvent::Subscribed => self.restart_listings(),
             RemoteEvent::Recovered => self.is_outdated = true,
             RemoteEvent::Interrupted(error) => {
-                self.needs_report |= self.outage.replace(error).is_none();
+                self.needs_report |= self.outages.insert(Key::new(), error).is_none();
                 self.listings = Listings::default();
             }
             RemoteEvent::Version(mut info) => {
@@ -279,7 +304,7 @@ impl Engine {
 
     /// Lists the directories of unavailable files again. No event says that an older version has become available.
     pub(super) fn retry_unavailable_files(&mut self) {
-        if self.listings.is_current
+        if !self.listings.current_volumes.is_empty()
             && self.listings.availability_check_time.is_none_or(|time| time.elapsed() > AVAILABILITY_CHECK_INTERVAL)
         {
             self.listings.availability_check_time = Some(Instant::now());
@@ -298,7 +323,7 @@ impl Engine {
                 && failures
                     .get(*key)
                     .is_none_or(|(time, _)| !self.is_single_pass && time.elapsed() > LISTING_RETRY_INTERVAL)
-                && !iterate_ancestors(key).any(|ancestor| unlisted_keys.contains(ancestor))
+                && !self.tree.iterate_volume_ancestors(key).any(|ancestor| unlisted_keys.contains(ancestor))
         };
         let free_count = if *is_enabled { MAX_CONCURRENT_LISTINGS - tasks.len() } else { 0 };
         for key in Vec::from_iter(unlisted_keys.iter().filter(is_due).take(free_count).cloned()) {
@@ -307,7 +332,7 @@ impl Engine {
             let root_entry_id = self.root_entry_id;
             let (path, sequence_number) =
                 (self.roots.get_remote_path(&self.tree, &key), self.tree.get_sequence_number());
-            let executor = self.executor.clone();
+            let (executor, is_drive_root) = (self.executor.clone(), key.is_empty() && self.roots.remote.is_root());
             let describe_record = |key: Key| {
                 let remote = &self.tree.get_node(&key).record.as_ref()?.remote;
                 Some((remote.file_id, (key, remote.clone())))
@@ -326,18 +351,36 @@ impl Engine {
                     Ok(entries) => list_undone_versions(&executor, entries, recorded).await,
                     Err(_) => Vec::new(),
                 };
-                Listing { key, sequence_number, result, undone_versions }
+                let home_roots =
+                    if is_drive_root && result.is_err() { list_home_roots(&executor).await } else { Vec::new() };
+                Listing { key, sequence_number, result, undone_versions, home_roots }
             });
         }
-        if *is_enabled && tasks.is_empty() && !unlisted_keys.contains("") && !self.listings.is_current {
-            (self.listings.is_current, self.outage, self.needs_plan) = (true, None, true);
+        if !*is_enabled || tasks.len() == MAX_CONCURRENT_LISTINGS {
+            return;
+        }
+        for volume_key in self.tree.get_volume_keys().iter().map(String::as_str).chain([""]) {
+            if !self.listings.current_volumes.contains(volume_key)
+                && !unlisted_keys.contains(volume_key)
+                && !self.listings.started_keys.iter().any(|key| self.tree.get_volume_key(key) == volume_key)
+            {
+                self.listings.current_volumes.insert(volume_key.to_owned());
+                self.outages.remove(volume_key);
+                self.needs_plan = true;
+            }
         }
     }
 
     pub(super) fn finish_listing(
         &mut self,
-        Listing { key, sequence_number, result, undone_versions }: Listing,
+        Listing { key, sequence_number, result, undone_versions, home_roots }: Listing,
     ) -> Result<()> {
+        for info in home_roots {
+            if let Some(key) = self.roots.find_key(&info.path).filter(|key| !self.tree.get_volume_keys().contains(key))
+            {
+                self.tree.apply_update(Update::Version(key, info));
+            }
+        }
         // The listing may precede such a save, so it is repeated.
         let is_outdated = undone_versions.iter().any(|update| matches!(update, Update::SavedAgain(..)));
         undone_versions.into_iter().for_each(|update| self.tree.apply_update(update));
@@ -346,7 +389,7 @@ impl Engine {
             return Ok(());
         }
         self.listings.failures.retain(|other, _| *other != key && self.tree.get_unlisted_keys().contains(other));
-        self.needs_plan |= self.listings.is_current || key.is_empty();
+        self.needs_plan |= self.is_listing_current(&key) || key == self.tree.get_volume_key(&key);
         let mut entries = match result {
             Ok(entries) => entries,
             Err(error) if key.is_empty() && matches!(error.downcast_ref(), Some(DriveError::PathConflict(_))) => {
@@ -365,7 +408,7 @@ impl Engine {
         let is_new = self.tree.get_node(&key).get_kinds() == [None, None, Some(Kind::Directory)];
         let may_be_move = is_new && entries.iter().any(|entry| self.move_hints.is_recorded(entry));
         let removed_keys = self.tree.apply_listing(&key, sequence_number, entries);
-        if self.listings.is_current {
+        if self.is_listing_current(&key) {
             removed_keys
                 .into_iter()
                 .chain(may_be_move.then_some(key))

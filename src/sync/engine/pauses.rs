@@ -155,9 +155,10 @@ impl Engine {
             }
             (identity, is_outdated) = (self.pauses.root_identity, true);
         } else {
+            let is_answerable = self.are_reachable_volumes_listed();
             let guard = &mut self.pauses.guard;
             guard.filter_plan(plan, &self.tree, is_empty, UNIX_EPOCH.elapsed().unwrap_or_default());
-            let answer = self.pauses.answer.take_if(|_| is_complete).filter(|_| guard.is_paused());
+            let answer = self.pauses.answer.take_if(|_| is_answerable).filter(|_| guard.is_paused());
             is_outdated |= answer.is_some();
             match answer {
                 Some(Answer::Confirm) => guard.confirm_changes(&self.pauses.answered_keys.take().unwrap_or_default()),

@@ -44,8 +44,13 @@ fn is_transient(error: &anyhow::Error) -> bool {
 }
 
 impl Engine {
-    fn is_pending(&self, node: &Node) -> bool {
-        node.has_local_change() || self.listings.is_current
+    fn is_pending(&self, key: &str, node: &Node) -> bool {
+        node.has_local_change() || self.is_listing_current(key)
+    }
+
+    /// Returns why the root directory of a volume, at `key`, cannot be listed.
+    fn find_volume_failure(&self, key: &str) -> Option<&anyhow::Error> {
+        self.listings.failures.get(key).filter(|_| self.tree.get_volume_keys().contains(key)).map(|(_, error)| error)
     }
 
     fn is_unmounted(&self, node: &Node) -> bool {
@@ -55,6 +60,7 @@ impl Engine {
     fn describe_file(&self, key: &Key) -> Option<SyncFile> {
         let (node, main_key) = (self.tree.get_node(key), &list_unit_keys(key)[0]);
         let error = self.delays.failures.get(key).or(self.delays.failures.get(main_key)).map(|failure| &failure.error);
+        let error = error.or_else(|| self.find_volume_failure(self.tree.get_volume_key(key)));
         let holder = self.lease_holders.holders.get(key);
         let (state, detail) = if let Some(problem) = self.scanner.problems.get(key) {
             (SyncFileState::Failed, problem.clone())
@@ -95,7 +101,10 @@ impl Engine {
     }
 
     pub fn build_status(&self) -> SyncStatus {
-        let pending_nodes = Vec::from_iter(self.tree.iterate_unsettled().filter(|(_, node)| self.is_pending(node)));
+        let failed_volumes = self.tree.get_volume_keys().iter().filter(|key| self.find_volume_failure(key).is_some());
+        let mut pending_nodes = Vec::from_iter(failed_volumes.map(|key| (key, self.tree.get_node(key))));
+        let nodes = self.tree.iterate_unsettled().filter(|(key, _)| self.find_volume_failure(key).is_none());
+        pending_nodes.extend(nodes.filter(|(key, node)| self.is_pending(key, node)));
         let changed_count =
             pending_nodes.iter().filter(|(_, node)| node.match_kind(Kind::File)[1] && node.has_local_change()).count();
         let (mut listed_keys, mut listed_bytes) = (BTreeSet::new(), 0);
@@ -118,7 +127,7 @@ impl Engine {
             local_path: self.roots.local.display().to_string(),
             path: self.roots.remote.clone(),
             running: true,
-            connected: self.listings.is_current && self.outage.is_none(),
+            connected: self.is_listing_current("") && !self.outages.contains_key(""),
             paused: self.describe_pause(),
             saved_count: self.tree.get_recorded_file_count() - changed_count,
             pending_count: pending_nodes.len(),
@@ -137,7 +146,7 @@ impl Engine {
         if let Some(reason) = status.paused.filter(|_| previous.paused.is_none()) {
             print_diagnostic(format!("paused: {reason}"));
         }
-        if let Some(error) = self.outage.as_ref().filter(|_| previous.connected || !previous.running) {
+        if let Some(error) = self.outages.get("").filter(|_| previous.connected || !previous.running) {
             print_diagnostic(format!("offline: {error}; changes are saved when the drive is back"));
         }
         for file in

@@ -15,9 +15,9 @@ use super::entries::remove_record;
 use super::units::{Sharing, check_local_parts};
 use super::{Effects, Executor, Interruption};
 use crate::sync::Part;
-use crate::sync::model::Kind;
 use crate::sync::model::keys::join_key;
 use crate::sync::model::names::{IgnoredKind, classify_ignored_file};
+use crate::sync::model::{Kind, RemoteEntry};
 use crate::tree::list_tree;
 
 /// Returns whether `entries`, the names in the directory `part` with whether each is a directory, may be deleted with it.
@@ -58,6 +58,10 @@ impl Executor {
             self.confirm_version(part, Consistency::Latest).await?;
             self.confirm_ancestor(part).await?;
             remove_local_directory(part)?;
+            return Ok(effects);
+        }
+        // Only an admin deletes a volume, so its directory returns.
+        if part.node.remote.as_ref().is_some_and(RemoteEntry::is_volume_root) {
             return Ok(effects);
         }
         let mut deletion = self.remove_empty_directory(part).await?;

@@ -250,7 +250,7 @@ impl Executor {
         let is_replacement = !version.symlink && part.get_local_file().is_some_and(|local| !local.stamp.is_symlink);
         // The owner's permission to read and write is not synchronized.
         let mode = if is_replacement { 0o600 } else { version.mode | 0o600 };
-        let file = FileRead { path: version.path.clone(), file_id: None, etag: version.etag };
+        let file = FileRead { path: version.path.clone(), file_id: Some(version.file_id), etag: version.etag };
         let FetchedFile { path, content_hash: hash, .. } = if !version.symlink
             && let Some((_, fetched)) =
                 self.bulk_fetcher.fetch_into(file, version.size, part.get_directory(), mode).await?

@@ -1,5 +1,6 @@
 //! What is known of one path.
 
+use meshdrive_core::ids::DirectoryId;
 use meshdrive_core::interface::{DirectoryEntry, Etag, FileId, FileKind, VersionInfo};
 use meshdrive_core::path::DrivePath;
 use serde::{Deserialize, Serialize};
@@ -87,6 +88,11 @@ pub struct RemoteEntry {
 }
 
 impl RemoteEntry {
+    /// Returns whether this is the root directory of a volume.
+    pub fn is_volume_root(&self) -> bool {
+        self.directory_id.as_ref().is_some_and(|id| id.parse().is_ok_and(DirectoryId::is_volume_root))
+    }
+
     /// Describes this version of the file at `path`, as far as is needed to read it.
     pub fn to_version(&self, path: DrivePath) -> VersionInfo {
         let Self { file_id, version, etag, size, modified_ns, mode, symlink, content_id, .. } = self.clone();

@@ -5,7 +5,7 @@ mod moves;
 use std::collections::{BTreeSet, HashSet};
 
 pub use self::moves::postpone_moved_deletions;
-use self::moves::{detect_moves, detect_unrecorded_moves, remove_moved_parts};
+use self::moves::{detect_moves, detect_unrecorded_moves, remove_moved_files};
 use crate::sync::model::keys::{Key, get_descendant_range, iterate_ancestors, split_key};
 use crate::sync::model::names::{list_unit_keys, parse_shapefile_part};
 use crate::sync::model::{Kind, Node, Tree};
@@ -63,7 +63,7 @@ pub struct Schedule<'a> {
 pub struct Plan {
     /// They can run concurrently.
     pub actions: Vec<Action>,
-    /// The files that this plan or a later one would delete from the drive, except the moved parts of shapefiles.
+    /// The files that this plan or a later one would delete from the drive, except those that move by a save and a deletion.
     pub deleted_keys: Vec<Key>,
     /// The files that this plan or a later one would overwrite on the drive.
     pub overwritten_keys: Vec<Key>,
@@ -77,7 +77,7 @@ struct Planner<'a> {
 }
 
 /// Returns the actions that can start now. The time that it takes depends on the unsettled nodes only, unless
-/// a part of a shapefile is missing locally.
+/// a part of a shapefile, or a file of a tree with volumes, is missing locally.
 pub fn plan_actions(tree: &Tree, schedule: &Schedule) -> Plan {
     let mut planner = Planner { tree, schedule, planned_keys: BTreeSet::new(), plan: Plan::default() };
     let nodes = planner.list_known_nodes();
@@ -89,6 +89,11 @@ pub fn plan_actions(tree: &Tree, schedule: &Schedule) -> Plan {
             && planner.has_known_ancestors(key)
     };
     moves.retain(|action| !iterate_ancestors(&action.get_keys()[1]).any(has_left));
+    // So do moves between volumes. The rename of a volume itself stays a move, which fails and leaves its files alone.
+    moves.retain(|action| {
+        let [from, to] = [0, 1].map(|index| &action.get_keys()[index]);
+        tree.get_volume_key(from) == tree.get_volume_key(to) || tree.get_volume_keys().contains(from)
+    });
     let moved_keys: HashSet<Key> = moves.iter().flat_map(Action::get_keys).cloned().collect();
     for action in moves {
         let destination = &action.get_keys()[1];
@@ -120,7 +125,7 @@ pub fn plan_actions(tree: &Tree, schedule: &Schedule) -> Plan {
     }
     planner.postpone_hidden_overwrites();
     postpone_moved_deletions(tree, &mut planner.plan.actions, Vec::new);
-    remove_moved_parts(tree, &mut planner.plan.deleted_keys);
+    remove_moved_files(tree, &mut planner.plan.deleted_keys);
     planner.plan
 }
 
@@ -139,7 +144,9 @@ fn is_handled_as_directory(node: &Node) -> bool {
 
 impl<'a> Planner<'a> {
     fn has_known_ancestors(&self, key: &str) -> bool {
-        !iterate_ancestors(key)
+        !self
+            .tree
+            .iterate_volume_ancestors(key)
             .any(|key| self.tree.get_unlisted_keys().contains(key) || is_blocked(self.tree.get_node(key)))
     }
 
@@ -147,7 +154,7 @@ impl<'a> Planner<'a> {
     fn list_known_nodes(&self) -> Vec<(&'a Key, &'a Node)> {
         let mut last_parent = None;
         let nodes = self.tree.iterate_unsettled().filter(|&(key, node)| {
-            let parent = split_key(key).0;
+            let parent = (split_key(key).0, self.tree.get_volume_key(key));
             last_parent.take_if(|(other, _)| *other != parent);
             let (_, is_known) = last_parent.get_or_insert_with(|| (parent, self.has_known_ancestors(key)));
             *is_known && !is_blocked(node)
@@ -165,7 +172,8 @@ impl<'a> Planner<'a> {
         // The entries of a directory that has just vanished from either side may reappear with it under another name.
         let is_delayed = |key: &Key| {
             let is_missing = |node: &Node| node.local.is_none() || node.has_remote_change();
-            let missing_ancestors = iterate_ancestors(key).filter(|key| is_missing(self.tree.get_node(key)));
+            let missing_ancestors =
+                self.tree.iterate_volume_ancestors(key).filter(|key| is_missing(self.tree.get_node(key)));
             missing_ancestors.chain([key.as_str()]).any(self.schedule.is_delayed)
         };
         if !action.get_keys().iter().any(|key| is_delayed(key) || is_excluded(key)) {
@@ -213,7 +221,7 @@ impl<'a> Planner<'a> {
     fn select_action(&self, key: &Key, node: &Node) -> Option<Action> {
         let [local_kind, recorded_kind, remote_kind] = node.get_kinds();
         // The entry may have been moved into a directory that is not listed yet.
-        if recorded_kind.is_some() && !node.has_recorded_file_id() && !self.tree.get_unlisted_keys().is_empty() {
+        if recorded_kind.is_some() && !node.has_recorded_file_id() && self.tree.has_unlisted_directory(key) {
             return None;
         }
         match node.compare_spellings().filter(|_| local_kind == recorded_kind && remote_kind == recorded_kind) {

@@ -47,6 +47,8 @@ pub struct Tree {
     unrecorded_read_only_files: Vec<(Key, Identity)>,
     /// The remote directories whose entries are unknown.
     unlisted_keys: BTreeSet<Key>,
+    /// The root directories of the volumes that the drive has shown.
+    volume_keys: BTreeSet<Key>,
     changed_record_keys: BTreeSet<Key>,
     marks: HashMap<Key, Mark>,
     sequence_number: u64,
@@ -74,6 +76,7 @@ impl Tree {
             conflict_keys: BTreeSet::new(),
             unrecorded_read_only_files: Vec::new(),
             unlisted_keys: BTreeSet::from([Key::new()]),
+            volume_keys: BTreeSet::new(),
             changed_record_keys: BTreeSet::new(),
             marks: HashMap::new(),
             sequence_number: 0,
@@ -112,6 +115,27 @@ impl Tree {
         }
     }
 
+    /// Returns the root directories of the volumes. There are none unless the tree is that of the whole drive.
+    pub fn get_volume_keys(&self) -> &BTreeSet<Key> {
+        &self.volume_keys
+    }
+
+    /// Returns the root directory of the volume that has `key`, or else the root. No move crosses the boundary of a
+    /// volume, and each may be unreachable by itself, so nothing in one waits for another.
+    pub fn get_volume_key<'a>(&self, key: &'a str) -> &'a str {
+        key.split('/').next().filter(|name| self.volume_keys.contains(*name)).unwrap_or_default()
+    }
+
+    /// Returns the directories above `key` in its volume. The root directory of a volume is final, so it needs no parent.
+    pub fn iterate_volume_ancestors<'a>(&self, key: &'a str) -> impl Iterator<Item = &'a str> + use<'a> {
+        iterate_ancestors(key).skip(usize::from(!self.get_volume_key(key).is_empty()))
+    }
+
+    /// Returns whether a directory in the volume of `key` needs a listing.
+    pub fn has_unlisted_directory(&self, key: &str) -> bool {
+        self.unlisted_keys.iter().any(|other| self.get_volume_key(other) == self.get_volume_key(key))
+    }
+
     /// Returns the local files and directories that have the name of a refused edit.
     pub fn get_conflict_keys(&self) -> &BTreeSet<Key> {
         &self.conflict_keys
@@ -146,6 +170,7 @@ impl Tree {
         for (keys, is_member) in [
             (&mut self.unsettled_keys, !node.is_stable()),
             (&mut self.conflict_keys, is_conflict),
+            (&mut self.volume_keys, node.remote.as_ref().is_some_and(RemoteEntry::is_volume_root)),
             (&mut self.read_only_keys, is_marked_read_only(node)),
         ] {
             if !is_member {

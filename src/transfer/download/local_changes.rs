@@ -1,12 +1,15 @@
 //! Tells what has happened to a local copy since its last transfer. It reads only files whose status has changed.
 
-use std::path::Path;
+use std::collections::HashMap;
+use std::path::{Path, PathBuf};
 
 use anyhow::Result;
+use meshdrive_core::interface::Etag;
 use meshdrive_core::path::DrivePath;
 use meshdrive_platform::{LocalKind, get_path_status};
 
 use super::{Downloader, hash_existing_copy};
+use crate::tree::TreeEntry;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum LocalChange {
@@ -18,6 +21,26 @@ pub(super) enum LocalChange {
 }
 
 impl Downloader<'_> {
+    /// Returns the etag of each of the listed `files` whose copy is the very file that was fetched as that version.
+    pub fn list_untouched_copies<'a>(
+        &self,
+        files: impl Iterator<Item = (&'a TreeEntry, PathBuf)>,
+    ) -> Result<HashMap<DrivePath, Etag>> {
+        let mut etags = HashMap::new();
+        for (TreeEntry { path, entry }, local_path) in files.filter(|_| !self.discard_edits) {
+            if let Ok(status) = get_path_status(&local_path)
+                && let Some(base) = self.bases.get_base(path, &local_path)?.filter(|base| Some(base.etag) == entry.etag)
+                && let Some(origin) = self.records.get_origin(&local_path)?
+                && origin.has_content_of(&base)
+                && origin.is_unmodified(&status)
+                && origin.is_copy_of(self.records.hash_source(path))
+            {
+                etags.insert(path.clone(), base.etag);
+            }
+        }
+        Ok(etags)
+    }
+
     pub(super) async fn find_local_change(&self, remote_path: &DrivePath, local_path: &Path) -> Result<LocalChange> {
         let status = get_path_status(local_path).ok().filter(|status| status.kind == LocalKind::File);
         let Some(status) = status.filter(|_| !self.discard_edits) else { return Ok(LocalChange::None) };

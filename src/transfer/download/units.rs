@@ -7,6 +7,7 @@ use futures::TryStreamExt;
 use meshdrive_client::advance_base;
 use meshdrive_client::shapefile::{FIRST_INDEX_PART, PartName};
 use meshdrive_client::sqlite_files::Sidecar;
+use meshdrive_client::trees::group_by_unit;
 use meshdrive_core::interface::{Drive, DriveError, FileReader, ReadOptions};
 use meshdrive_core::path::DrivePath;
 use meshdrive_platform::{remove_file, rename_no_replace};
@@ -17,7 +18,6 @@ use crate::base_versions::BaseVersion;
 use crate::session::allow_missing;
 use crate::transfer::batch::Outcome;
 use crate::transfer::sidecars::{add_suffix, is_database, list_shapefile_parts, list_sidecars, list_spatial_indexes};
-use crate::transfer::units::group_by_unit;
 use crate::tree::TreeEntry;
 
 /// The base of a local index that has stayed beside an edited `.shp`, in place of the drive's.

@@ -5,6 +5,7 @@ use std::path::Path;
 use anyhow::{Context, Result, bail, ensure};
 use futures::TryStreamExt;
 use meshdrive_client::sqlite_files::{DATABASE_MAGIC, JOURNAL_MAGIC, LOG_MAGIC, Sidecar, has_sidecar_prefix};
+use meshdrive_client::trees::group_by_unit;
 use meshdrive_core::interface::{DriveError, Etag, FileKind, VersionInfo};
 use meshdrive_core::path::DrivePath;
 
@@ -15,7 +16,6 @@ use crate::transfer::batch::{Outcome, acquire_transfer_slot};
 use crate::transfer::local_content::LocalContent;
 use crate::transfer::local_tree::UploadItem;
 use crate::transfer::sidecars::{SidecarPaths, list_sidecars, list_spatial_indexes, read_sidecar_prefix};
-use crate::transfer::units::group_by_unit;
 
 /// A journal or log on the drive that the local database no longer has. SQLite would apply it to the new content.
 /// A spatial index of a shapefile is obsolete in the same way.

@@ -7,6 +7,7 @@ use futures::{Stream, StreamExt};
 use meshdrive_core::interface::{Drive, DriveError, DriveResult, FileKind, ReadOptions, TreeEntry, VersionInfo};
 use meshdrive_core::path::DrivePath;
 
+use super::PathFilter;
 use crate::pager::list_all_entries;
 
 /// A listing may take a round trip to a quorum.
@@ -75,6 +76,17 @@ pub fn list_tree(
     is_recursive: bool,
     options: ReadOptions,
 ) -> stream::BoxStream<'_, Result<TreeEntry, ListingError>> {
+    list_filtered_tree(drive, root, is_recursive, options, &|_| false)
+}
+
+/// Like [`list_tree`], without the paths for which `is_excluded` holds and all below them.
+pub(super) fn list_filtered_tree<'a>(
+    drive: &'a dyn Drive,
+    root: DrivePath,
+    is_recursive: bool,
+    options: ReadOptions,
+    is_excluded: PathFilter<'a>,
+) -> stream::BoxStream<'a, Result<TreeEntry, ListingError>> {
     let root_depth = root.iterate_names().count();
     let list_directory = move |(directory, is_after_mark): (DrivePath, bool)| async move {
         // A directory that was moved away leaves no entries, and a file of another directory may have its path.
@@ -85,7 +97,7 @@ pub fn list_tree(
             Err(error) => return (vec![Err(ListingError { path: directory.to_string(), error })], Vec::new()),
         };
         let mut children = Vec::new();
-        let entries = Vec::from_iter(entries.into_iter().map(|mut entry| {
+        let mut entries = Vec::from_iter(entries.into_iter().map(|mut entry| {
             entry.after_mark |= is_after_mark;
             let path = (directory.join(&entry.name))
                 .map_err(|error| ListingError { path: format!("{directory}/{}", entry.name), error: error.into() })?;
@@ -100,6 +112,8 @@ pub fn list_tree(
             }
             Ok(TreeEntry { path, entry })
         }));
+        entries.retain(|result| !result.as_ref().is_ok_and(|listed| is_excluded(&listed.path)));
+        children.retain(|(path, _)| !is_excluded(path));
         (entries, children)
     };
     // With deleted entries a name may appear twice, and one listing of its path covers both directories.

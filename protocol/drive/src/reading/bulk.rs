@@ -69,9 +69,22 @@ impl Services {
     }
 
     async fn select_small_file(&self, file: &FileRead, timeout: Duration) -> Option<FetchedFile> {
-        let options = create_options(file, timeout);
-        let policy = self.build_read_policy(&file.path, options);
-        let (version, info) = self.namespace.select_version(&file.path, options.into(), policy).await.ok()?;
+        let (options, (parent, _)) = (create_options(file, timeout), file.path.split_last()?);
+        // A listing has usually shown the version, so a laptop need not ask its servers for the head.
+        let returned = options.file_key.and_then(|file_key| {
+            let entry = self.metadata_reader.get_returned_entry(file_key)?;
+            self.namespace
+                .describe_entry(&parent, file_key, entry)
+                .ok()
+                .filter(|(version, info)| info.etag == file.etag && self.namespace.check_not_expired(version).is_ok())
+        });
+        let (version, info) = match returned {
+            Some(returned) => returned,
+            None => {
+                let policy = self.build_read_policy(&file.path, options);
+                self.namespace.select_version(&file.path, options.into(), policy).await.ok()?
+            }
+        };
         let is_selected = version.is_file() && info.etag == file.etag && !info.expired;
         (is_selected && info.size <= MAX_BULK_FILE_BYTES).then_some(FetchedFile { version, info })
     }

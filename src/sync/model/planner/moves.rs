@@ -30,19 +30,22 @@ fn is_shapefile_moved(tree: &Tree, key: &str) -> bool {
     parse_shapefile_part(key).is_some() && list_unit_keys(key).iter().filter(is_missing).count() > 1
 }
 
-/// Removes the parts of shapefiles that exist unchanged at another local path from `deleted_keys`.
-pub fn remove_moved_parts(tree: &Tree, deleted_keys: &mut Vec<Key>) {
-    if !deleted_keys.iter().any(|key| parse_shapefile_part(key).is_some()) {
+/// Removes from `deleted_keys` the files that exist unchanged at another local path, and move by a save and a deletion:
+/// the parts of shapefiles, and files that are in another volume now.
+pub fn remove_moved_files(tree: &Tree, deleted_keys: &mut Vec<Key>) {
+    if !deleted_keys.iter().any(|key| !tree.get_volume_keys().is_empty() || parse_shapefile_part(key).is_some()) {
         return;
     }
     let identify_write = |stamp: &Stamp| (stamp.identity, stamp.size, stamp.modified_ns);
     // The destination is settled if its save has finished before the deletion.
-    let entries = tree.iterate_descendants("").filter_map(|(_, node)| node.local.as_ref());
-    let local_writes: HashSet<_> =
-        entries.filter(|local| local.kind == Kind::File).map(|local| identify_write(&local.stamp)).collect();
+    let entries = tree.iterate_descendants("").filter_map(|(key, node)| Some((key, node.local.as_ref()?)));
+    let files = entries.filter(|(_, local)| local.kind == Kind::File);
+    let local_keys: HashMap<_, _> = files.map(|(key, local)| (identify_write(&local.stamp), key)).collect();
     deleted_keys.retain(|key| {
-        let record = tree.get_node(key).record.as_ref().filter(|_| parse_shapefile_part(key).is_some());
-        record.is_none_or(|record| !local_writes.contains(&identify_write(&record.stamp)))
+        let new_key =
+            tree.get_node(key).record.as_ref().and_then(|record| local_keys.get(&identify_write(&record.stamp)));
+        let crosses_volumes = |new_key| tree.get_volume_key(new_key) != tree.get_volume_key(key);
+        !new_key.is_some_and(|new_key| parse_shapefile_part(key).is_some() || crosses_volumes(new_key))
     });
 }
 

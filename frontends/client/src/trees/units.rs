@@ -2,9 +2,10 @@
 
 use std::collections::HashMap;
 
-use meshdrive_client::shapefile::PartName;
-use meshdrive_client::sqlite_files::Sidecar;
 use meshdrive_core::path::DrivePath;
+
+use crate::shapefile::PartName;
+use crate::sqlite_files::Sidecar;
 
 /// Groups `items` into units. The main file is the first of each group.
 ///

@@ -1,0 +1,126 @@
+//! `mv`, `sync`, `get -r` and `put -r` across volumes, also while a home is cut off.
+
+use anyhow::Result;
+use meshdrive_testbed::fleet::HOME;
+use meshdrive_testbed::{Fleet, FleetSpec, PeerKind};
+
+use crate::sync_processes::wait_for_status;
+use crate::user::{BINARY, User, assert_contains};
+
+/// Returns a user at the office, and one at the site of the home `camp`.
+async fn launch_drive_with_home() -> Result<(Fleet, User, User)> {
+    let fleet = Fleet::launch_with_home(BINARY, FleetSpec::for_home(3)).await?;
+    let is_office_laptop = |peer: &&meshdrive_testbed::Peer| peer.spec.kind == PeerKind::Laptop;
+    let laptops = [fleet.peers.iter().find(is_office_laptop), fleet.list_site_peers(HOME, PeerKind::Laptop).pop()];
+    let [office, camp] = laptops.map(|peer| User::create(peer.map(|peer| peer.data_directory.clone())));
+    Ok((fleet, office?, camp?))
+}
+
+async fn wait_until_home_is_cut_off(user: &User) -> Result<()> {
+    user.retry_script("meshdrive --json status | grep '\"available\":false'").await.map(drop)
+}
+
+#[tokio::test]
+async fn mv_into_a_home_keeps_a_leased_unit_whole_and_the_same_command_continues_it() -> Result<()> {
+    let (_fleet, ana, ben) = launch_drive_with_home().await?;
+    ana.run_script(
+        "mkdir -p north/empty north/map; echo plan > north/plan
+         for part in shp dbf; do echo $part > north/map/roads.$part; done; meshdrive put -r north jobs/north",
+    )
+    .await?;
+    let mut lock = ben
+        .spawn_command("meshdrive lock --ttl 60s jobs/north/map/roads.shp -- sh -c 'echo locked; read line || true'")?;
+    lock.read_until("locked").await?;
+    let command = "meshdrive mv jobs/north camp/north";
+    assert_contains(&ana.run_failing_script(command, 3).await?, &["holds the lease", "mv -T /jobs/north /camp/north"]);
+    let list_files = "meshdrive ls -r --consistency latest | grep -v '/$' | sort";
+    assert_eq!(
+        ana.run_script(list_files).await?,
+        "camp/north/plan\njobs/north/map/roads.dbf\njobs/north/map/roads.shp\n"
+    );
+
+    drop(lock.child.stdin.take());
+    assert_eq!(lock.wait_for_exit_code().await?, Some(0));
+    assert_contains(&ana.run_script(command).await?, &["moved 2 files"]);
+    ana.run_script("meshdrive get -r --consistency latest camp/north copy; diff -r north copy").await?;
+    assert_eq!(ana.run_script("meshdrive ls --consistency latest jobs").await?, "");
+
+    // An earlier run has copied the file, which was changed before its deletion.
+    ana.run_script("meshdrive cp -r camp/north jobs/north; echo edit | meshdrive put --force - camp/north/plan")
+        .await?;
+    assert_contains(&ana.run_failing_script("meshdrive mv camp/north jobs", 3).await?, &["jobs/north exists"]);
+    ana.run_script("meshdrive mv -T camp/north jobs/north; meshdrive mv jobs/north/plan camp").await?;
+    assert_eq!(
+        ana.run_script("meshdrive ls --consistency latest camp; meshdrive cat camp/plan").await?,
+        "plan\nedit\n"
+    );
+    ana.run_script("echo other | meshdrive put - jobs/plan").await?;
+    ana.run_failing_script("meshdrive mv jobs/plan camp", 3).await?;
+    assert_eq!(ana.run_script("meshdrive cat jobs/plan; meshdrive cat camp/plan").await?, "other\nedit\n");
+    Ok(())
+}
+
+#[tokio::test]
+async fn transfers_of_the_root_go_on_without_a_home_and_a_move_into_it_loses_nothing() -> Result<()> {
+    const SYNC: &str = "meshdrive sync work / > log 2> errors";
+    let (fleet, ana, _) = launch_drive_with_home().await?;
+    ana.run_script(
+        "mkdir -p work/camp work/office/scans; for name in camp/plan office/memo office/old; do echo first > work/$name; done
+         for index in $(seq 20); do echo $index > work/office/scans/$index; done; meshdrive sync --once work /",
+    )
+    .await?;
+    fleet.pause_sites(|site| site == HOME)?;
+    wait_until_home_is_cut_off(&ana).await?;
+
+    ana.run_script("echo edit > work/camp/plan; mv work/office/scans work/camp; meshdrive rm office/old").await?;
+    let process = ana.spawn_command(SYNC)?;
+    wait_for_status(&ana, "pending .*camp/plan").await?;
+    ana.run_script("echo edit > work/office/memo; echo new | meshdrive put - office/new").await?;
+    ana.retry_script("meshdrive cat office/memo | grep edit; grep new work/office/new; [ ! -e work/office/old ]")
+        .await?;
+    drop(process);
+
+    ana.run_script("echo again > work/office/memo").await?;
+    ana.retry_script("meshdrive sync --once work / || [ $? = 5 ]").await?;
+    ana.run_failing_script("meshdrive get -r --consistency latest / backup", 5).await?;
+    assert_eq!(ana.run_script("cat backup/office/memo; ls backup/office/scans | wc -l").await?, "again\n20\n");
+    ana.run_script("meshdrive get -r --consistency latest / backup --exclude camp").await?;
+    ana.run_script("mkdir -p import/camp import/lab/empty; echo a > import/camp/a; echo b > import/lab/b").await?;
+    assert_contains(&ana.run_failing_script("meshdrive put -r import /", 5).await?, &["camp"]);
+    assert_eq!(ana.run_script("meshdrive ls lab").await?, "b\nempty/\n");
+
+    let _process = ana.spawn_command(SYNC)?;
+    fleet.pause_sites(|_| false)?;
+    ana.retry_script(
+        "meshdrive cat camp/plan | grep edit; [ $(meshdrive ls camp/scans | wc -l) = 20 ]
+         [ \"$(meshdrive ls office | xargs)\" = 'memo new' ]",
+    )
+    .await?;
+    assert_eq!(ana.run_script("ls work/camp/scans | wc -l").await?, "20\n");
+    Ok(())
+}
+
+#[tokio::test]
+async fn site_that_is_cut_off_synchronizes_its_home_within_the_root_after_a_restart() -> Result<()> {
+    let (fleet, _, ben) = launch_drive_with_home().await?;
+    ben.run_script(
+        "mkdir -p work/camp work/office; for name in camp/plan camp/old office/memo; do echo first > work/$name; done
+         meshdrive sync --once work /",
+    )
+    .await?;
+    fleet.pause_sites(|site| site != HOME)?;
+    fleet.list_site_peers(HOME, PeerKind::Laptop).iter().try_for_each(|peer| peer.restart())?;
+    ben.retry_script("echo new | meshdrive put --force - camp/new").await?;
+    ben.run_script("meshdrive rm camp/old; echo edit > work/office/memo; echo edit > work/camp/plan").await?;
+    let process = ben.spawn_command("meshdrive sync work / > log 2> errors")?;
+    ben.retry_script("meshdrive cat camp/plan | grep edit; grep new work/camp/new; [ ! -e work/camp/old ]").await?;
+    wait_for_status(&ben, "pending .*office/memo").await?;
+    drop(process);
+
+    ben.run_script("echo again > work/camp/plan").await?;
+    ben.retry_script("meshdrive --timeout 2s sync --once work / || [ $? = 5 ]; meshdrive cat camp/plan | grep again")
+        .await?;
+    let _process = ben.spawn_command("meshdrive sync work / > log 2> errors")?;
+    fleet.pause_sites(|_| false)?;
+    ben.retry_script("meshdrive cat office/memo | grep edit").await.map(drop)
+}
