@@ -2,10 +2,13 @@
 
 use anyhow::Result;
 use futures::{Stream, TryStreamExt};
-use meshdrive_client::trees::ListingError;
 pub use meshdrive_client::trees::TreeEntry;
+use meshdrive_client::trees::{ListingError, describe_omission};
 use meshdrive_core::interface::{Drive, ReadOptions};
 use meshdrive_core::path::DrivePath;
+
+use crate::failure::Failures;
+use crate::terminal::OutputFormat;
 
 /// See [`meshdrive_client::trees::list_tree`].
 pub fn list_tree(
@@ -19,4 +22,13 @@ pub fn list_tree(
 
 pub fn convert_listing_error(ListingError { path, error }: ListingError) -> anyhow::Error {
     anyhow::Error::from(error).context(format!("cannot list /{path}"))
+}
+
+/// Reports each of `volumes`, which a catalog's answer lacks, and fails if there is any.
+pub fn check_omitted_volumes<'a>(format: OutputFormat, volumes: impl IntoIterator<Item = &'a DrivePath>) -> Result<()> {
+    let mut failures = Failures::new(format);
+    for volume in volumes {
+        failures.report_error(&convert_listing_error(describe_omission(volume)));
+    }
+    failures.into_result()
 }

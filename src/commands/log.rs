@@ -1,5 +1,7 @@
 //! `log` and `watch`.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Context, Result};
 use clap::Args;
 use futures::TryStreamExt;
@@ -12,6 +14,7 @@ use crate::arguments::{ConsistencyArgument, parse_drive_path, parse_time};
 use crate::failure::create_usage_error;
 use crate::session::Session;
 use crate::terminal::{OutputFormat, format_size};
+use crate::tree::check_omitted_volumes;
 
 /// Without a catalog, the changes are sorted in memory, where each takes about 700 bytes.
 const MAX_CHANGE_COUNT: usize = 250_000;
@@ -73,13 +76,15 @@ async fn print_changes(
     mut filter: ChangeFilter,
     options: ReadOptions,
 ) -> Result<()> {
+    let mut omitted_volumes = BTreeSet::new();
     loop {
         let page = match session.drive.query_changes(&root, filter.clone(), PAGE_LENGTH, options).await {
             Err(error) if allows_walk(&error) => break,
             result => result.context(root.clone())?,
         };
         page.versions.iter().try_for_each(|info| print_change(session, info))?;
-        let Some(cursor) = page.next_cursor else { return Ok(()) };
+        omitted_volumes.extend(page.omitted_volumes);
+        let Some(cursor) = page.next_cursor else { return check_omitted_volumes(session.format, &omitted_volumes) };
         filter.cursor = Some(cursor.parse()?);
     }
     let changes = walk_changes(&session.drive, &root, &filter, MAX_CHANGE_COUNT + 1, options).await.context(root)?;

@@ -78,7 +78,7 @@ async fn wait_until_complete(session: &Session, mut pin: PinStatus) -> Result<Pi
 
 /// Fails if `pin` cannot become complete by itself. The error begins with `prefix`.
 fn check_problem(pin: &PinStatus, prefix: &str) -> Result<()> {
-    match pin.problem.as_ref().filter(|problem| problem.code != "pin_damaged") {
+    match pin.problem.as_ref().filter(|problem| !["pin_damaged", "pin_home_unavailable"].contains(&&*problem.code)) {
         Some(problem) => Err(DriveError::NoSpace(format!("{prefix}{}. {}", problem.detail, problem.remedy)).into()),
         None => Ok(()),
     }

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use clap::Args;
 use futures::{StreamExt, stream};
 use indicatif::ProgressBar;
-use meshdrive_client::trees::{TreeMarks, check_single_tree, group_by_unit};
+use meshdrive_client::trees::{TreeMarks, check_deletable, check_single_tree, group_by_unit};
 use meshdrive_client::{advance_base, retry_write};
 use meshdrive_core::interface::{
     Attributes, Drive, DriveError, DriveResult, Etag, FileKind, FileSetPart, PartChange, ReadOptions, VersionInfo,
@@ -121,6 +121,7 @@ async fn plan_removal(
         None => session.get_replaced_version(path).await,
     };
     let mut removal = Removal { path: path.clone(), info: info.context(path.clone())?, members: None };
+    check_deletable(&removal.info)?;
     if let Some(marks) = marks.filter(|_| !removal.is_file()) {
         let build_error = || DriveError::PathConflict("not deleted: it was created after this command started".into());
         let mark = Some(marks.find_mark(path).ok_or_else(build_error).context(path.clone())?);

@@ -8,6 +8,7 @@ use meshdrive_core::path::DrivePath;
 use crate::arguments::parse_drive_path;
 use crate::session::Session;
 use crate::terminal::{OutputFormat, format_size, print_diagnostic, print_json, print_table};
+use crate::tree::check_omitted_volumes;
 
 #[derive(Args)]
 pub struct UsageArguments {
@@ -34,7 +35,8 @@ pub async fn print_usage(session: &Session, UsageArguments { path, by }: UsageAr
         Grouping::Member => (&tree.members, "MEMBER", ""),
     };
     if session.format == OutputFormat::Json {
-        return Ok(print_json(&tree)?);
+        print_json(&tree)?;
+        return check_omitted_volumes(session.format, &tree.omitted_volumes);
     }
     let rows = rows.iter().map(|NamedUsage { name, usage }| format_row(usage, format!("{name}{suffix}")));
     let total = format_row(&tree.usage, format!("total of /{}", tree.path));
@@ -42,7 +44,7 @@ pub async fn print_usage(session: &Session, UsageArguments { path, by }: UsageAr
     if tree.truncated && matches!(by, Grouping::Directory) {
         print_diagnostic(format!("note: only the {} largest directories are listed", tree.directories.len()));
     }
-    Ok(())
+    check_omitted_volumes(session.format, &tree.omitted_volumes)
 }
 
 fn format_row(usage: &Usage, name: String) -> [String; 4] {

@@ -15,5 +15,6 @@ mod damaged_disks;
 mod full_disks;
 mod monitoring;
 mod scenarios;
+mod scopes;
 mod slow_site;
 mod support;

@@ -14,7 +14,7 @@ use crate::trees::comparison::{has_same_attributes, is_encrypted_again};
 use crate::trees::file_sets::is_main_part;
 use crate::trees::plans::DirectoryIds;
 use crate::trees::walk::visit_concurrently;
-use crate::trees::{Baseline, TreeChange, TreePlan, list_tree};
+use crate::trees::{Baseline, TreeChange, TreePlan, check_deletable, list_tree};
 
 const MAX_CONCURRENT_COMPARISONS: usize = 32;
 
@@ -99,8 +99,9 @@ pub async fn plan_deletion(
     timeout: Duration,
 ) -> DriveResult<TreePlan> {
     let options = build_quorum_options(timeout);
-    let root = EntryPair::from_versions(None, Some(drive.get_info(root, options).await?));
-    compare_trees(drive, vec![root], None, baseline, options).await
+    let root = drive.get_info(root, options).await?;
+    check_deletable(&root)?;
+    compare_trees(drive, vec![EntryPair::from_versions(None, Some(root))], None, baseline, options).await
 }
 
 impl TreePlan {
@@ -247,8 +248,11 @@ async fn list_children(
     baseline: &Baseline,
     options: ReadOptions,
 ) -> DriveResult<impl Iterator<Item = EntryPair> + use<>> {
-    let marks =
-        if let Baseline::Marks(marks) = baseline { Some(marks).filter(|_| !parent.path.is_root()) } else { None };
+    let marks = if let Baseline::Marks(marks) = baseline {
+        Some(marks).filter(|marks| !marks.is_root(&parent.path))
+    } else {
+        None
+    };
     let mark = marks.map(|marks| marks.find_mark(&parent.path));
     let is_later = mark == Some(None) || parent.current.as_ref().is_some_and(|current| current.after_mark);
     let list_entries = |path: Option<DrivePath>, at, mark| async move {

@@ -2,14 +2,15 @@
 
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt, future};
-use meshdrive_core::interface::{Drive, NameFilter, PageRequest, ReadOptions, SearchResult, TreeEntry};
+use meshdrive_core::interface::{Drive, DriveError, NameFilter, PageRequest, ReadOptions, SearchResult, TreeEntry};
 use meshdrive_core::path::DrivePath;
 
 use crate::trees::{ListingError, allows_walk, list_tree};
 
 type Matches<'a> = BoxStream<'a, Result<TreeEntry, ListingError>>;
 
-/// Streams the entries below `root` that match `filter`: from a catalog, or else from [`walk_names`].
+/// Streams the entries below `root` that match `filter`: from a catalog, or else from [`walk_names`]. A volume that
+/// the catalog has omitted gives an error at the end.
 pub async fn search_tree(drive: &dyn Drive, root: DrivePath, filter: NameFilter, options: ReadOptions) -> Matches<'_> {
     let first_page = match drive.query_names(&root, filter.clone(), PageRequest::default(), options).await {
         Ok(page) => page,
@@ -26,7 +27,23 @@ pub async fn search_tree(drive: &dyn Drive, root: DrivePath, filter: NameFilter,
             Ok(Some((stream::iter(entries).map(Ok), next_cursor)))
         }
     });
-    stream::iter(first_page.entries).map(Ok).chain(later_pages.try_flatten()).boxed()
+    let omissions = first_page.omitted_volumes.into_iter().map(|path| Err(describe_omission(&path)));
+    stream::iter(first_page.entries).map(Ok).chain(later_pages.try_flatten()).chain(stream::iter(omissions)).boxed()
+}
+
+/// Returns the error for one of the `omitted_volumes` of a catalog's answer.
+pub fn describe_omission(volume: &DrivePath) -> ListingError {
+    ListingError {
+        path: volume.to_string(),
+        error: DriveError::Unavailable("this volume is left out, because its home is unreachable".to_owned()),
+    }
+}
+
+impl ListingError {
+    /// Returns the argument of [`describe_omission`], if that has returned this error.
+    pub fn get_omitted_volume(&self) -> Option<DrivePath> {
+        self.path.parse().ok().filter(|volume| describe_omission(volume).error == self.error)
+    }
 }
 
 /// Lists every directory below `root` through `drive`, and streams the entries that match `filter`.

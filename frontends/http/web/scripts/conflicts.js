@@ -19,10 +19,12 @@ import { renderBreadcrumbs } from "#scripts/routes.js";
 export async function refreshConflicts(route, signal) {
   renderBreadcrumbs("conflict-breadcrumbs", route);
   /** @type {ConflictList} */
-  const { conflicts, truncated } = await callApi("GET", buildUrl("/v1/conflicts", route.path), { signal });
+  const reply = await callApi("GET", buildUrl("/v1/conflicts", route.path), { signal });
+  const { conflicts, truncated, omitted_volumes: omitted } = reply;
   renderList("conflict-rows", conflicts, renderConflict, (conflict) => conflict.path);
   const count = formatCount(conflicts.length, "open conflict");
-  setText("conflict-count", truncated ? `The first ${count}. Choose a directory to see others.` : count);
+  const omission = omitted ? `, without the unreachable ${omitted.join(", ")}` : "";
+  setText("conflict-count", truncated ? `The first ${count}. Choose a directory to see others.` : count + omission);
 }
 
 /** @param {ConflictList["conflicts"][number]} conflict */

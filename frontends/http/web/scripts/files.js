@@ -116,6 +116,7 @@ function renderListing() {
   const parts = [
     matches.length === entries?.length ? total : `${matches.length} of ${total}`,
     isTruncated && "and more that only a narrower search shows",
+    listing.omittedVolumes.length > 0 && `without the unreachable ${listing.omittedVolumes.join(", ")}`,
     selectedCount > 0 && `${selectedCount} selected`,
   ];
   setText("entry-count", entries ? parts.filter(Boolean).join(", ") : "Loading…");

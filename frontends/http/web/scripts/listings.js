@@ -19,6 +19,12 @@ export class Listing {
    */
   entries = null;
   isTruncated = false;
+  /**
+   * The volumes that a search has left out.
+   *
+   * @type {string[]}
+   */
+  omittedVolumes = [];
   /** Whether the last load failed, or a page of it came from the peer's stored state without its servers. */
   mayBeOld = false;
   /**
@@ -68,12 +74,12 @@ export class Listing {
     const { path, search, at, deleted } = this.route;
     if (search) {
       /** @type {SearchResult} */
-      const { entries, truncated } = await callApi(
+      const { entries, truncated, omitted_volumes: omitted } = await callApi(
         "GET",
         buildUrl("/v1/trees", path, { pattern: search, at, deleted }),
         { signal },
       );
-      [this.entries, this.isTruncated] = [entries, truncated];
+      [this.entries, this.isTruncated, this.omittedVolumes] = [entries, truncated, omitted ?? []];
       return false;
     }
     /** @type {{page: DirectoryPage, etag: string}[]} */

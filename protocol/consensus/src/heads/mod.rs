@@ -18,7 +18,7 @@ use meshdrive_core::ids::{PeerId, ShardId};
 use meshdrive_core::record::LogId;
 use meshdrive_roster::RosterError;
 
-pub use self::change_queue::{QUEUED_CHANGES, QueuedChange, QueuedLog};
+pub use self::change_queue::{QUEUED_CHANGES, QueuedChange, QueuedLog, QueuedLogs};
 pub use self::epochs::Voucher;
 pub use self::index::Fingerprint;
 pub(crate) use self::provenance::list_active_acceptors;

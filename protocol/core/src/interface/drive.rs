@@ -100,7 +100,7 @@ pub trait Drive: Send + Sync {
     async fn remove_directory(&self, path: &DrivePath, options: WriteOptions) -> DriveResult<VersionInfo>;
 
     /// Marks the directory at `path`, so that a listing at or below it can tell each write that begins after this call.
-    /// It adds no version. The root directory cannot be marked.
+    /// It adds no version. The root directory of the drive or of a volume cannot be marked.
     async fn mark_directory(&self, path: &DrivePath, timeout: Duration) -> DriveResult<TreeMark>;
 
     /// Returns one page of the directory at `path`. Names are sorted within a page, but not across pages.

@@ -119,6 +119,9 @@ pub struct SearchResult {
     pub truncated: bool,
     /// Selects the next page. It is null on the last one, and if no catalog has answered.
     pub next_cursor: Option<String>,
+    /// The volumes whose contents are missing, because their homes are unreachable.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub omitted_volumes: Vec<DrivePath>,
 }
 
 /// Selects versions.
@@ -199,6 +202,9 @@ pub struct ChangeList {
     pub truncated: bool,
     /// Selects the next page; null on the last one.
     pub next_cursor: Option<String>,
+    /// The volumes whose contents are missing, because their homes are unreachable.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub omitted_volumes: Vec<DrivePath>,
 }
 
 /// The totals of some files, in bytes before compression and replication.
@@ -248,6 +254,9 @@ pub struct TreeUsage {
     pub directories: Vec<NamedUsage>,
     /// Whether there are more directories.
     pub truncated: bool,
+    /// The volumes whose contents are missing, because their homes are unreachable.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub omitted_volumes: Vec<DrivePath>,
 }
 
 #[cfg(test)]

@@ -32,11 +32,11 @@ impl PinDirectories {
         (self.directories, self.links, self.unrecorded) = Default::default();
     }
 
-    /// Deletes the rows below the directories that have left the pin.
-    pub fn finish_listing(&mut self, pins: &Pins, pin: PathHash) {
+    /// Deletes the rows below the directories that have left the pin. `is_omitted` selects the logs that were not listed.
+    pub fn finish_listing(&mut self, pins: &Pins, pin: PathHash, is_omitted: impl Fn(FileKey) -> bool) {
         pins.preserve_trees();
         for row in pins.iterate_directories(pin, &[]) {
-            if row.state == LinkState::Current && !self.directories.contains_key(&row.link) {
+            if row.state == LinkState::Current && !self.directories.contains_key(&row.link) && !is_omitted(row.link) {
                 pins.remove_directory((pin, row.link));
             }
         }

@@ -11,11 +11,12 @@ use meshdrive_core::backoff::Backoff;
 use meshdrive_core::disk_mutex::DiskMutex;
 use meshdrive_core::entry::{Entry, EntryKind};
 use meshdrive_core::environment::MonotonicTime;
-use meshdrive_core::ids::{DirectoryId, FileKey, PathHash, Version};
+use meshdrive_core::ids::{DirectoryId, FileKey, PathHash, Version, VolumeId};
 use meshdrive_core::interface::{DEFAULT_TIMEOUT, DriveError, DriveResult};
 use meshdrive_core::path::DrivePath;
 use meshdrive_core::record::LogId;
-use meshdrive_metadata::gossip::Visibility;
+use meshdrive_core::volumes::{Scope, Volume};
+use meshdrive_metadata::gossip::{MetadataReader, Visibility};
 use meshdrive_metadata::namespace::{DeepestAncestor, FileVersion};
 
 use crate::pins::directories::PinDirectories;
@@ -58,6 +59,8 @@ pub(super) struct PinFollower {
     moved_entries: MovedEntries,
     /// The files of which a download was abandoned since their last complete one.
     abandoned: BTreeSet<FileKey>,
+    /// The homes that the last listing has left out. The pin keeps what it has of them.
+    omitted_homes: BTreeMap<VolumeId, Volume>,
 }
 
 impl PinFollower {
@@ -78,6 +81,7 @@ impl PinFollower {
             lost_entries: BTreeSet::new(),
             moved_entries: MovedEntries::new(),
             abandoned,
+            omitted_homes: BTreeMap::new(),
         }
     }
 
@@ -107,7 +111,7 @@ impl PinFollower {
             }
         }
         let mut changes = namespace.watch_tree(ancestor.directory, Visibility::Peek).await?;
-        self.list_ancestors().await?;
+        self.list_ancestors(ancestor).await?;
         if self.track_path(ancestor).await?.is_break() {
             return Ok(());
         }
@@ -127,9 +131,13 @@ impl PinFollower {
                     self.pins.pin_moved_versions(self.pin, retired_keys, &mut self.moved_entries).await;
                     self.lost_entries = self.pins.fetch_lost_entries(self.pin, self.lost_entries.clone()).await;
                     self.queue_retries();
+                    if !self.listed_ancestors.contains(&DirectoryId::ROOT) {
+                        self.list_ancestors(ancestor).await?;
+                    }
                     self.recheck_unannounced_files().await?;
                     self.release_retired_files();
-                    if self.recheck_outdated_files().await.is_break()
+                    if self.has_returned_home()
+                        || self.recheck_outdated_files().await.is_break()
                         || namespace.find_deepest_ancestor(&self.path, PEEK).await? != ancestor
                     {
                         return Ok(());
@@ -197,6 +205,7 @@ impl PinFollower {
             self.tracked_directories.remove(&directory);
         } else if self.tracked_directories.insert(directory) || version.entry.transaction.is_some() {
             self.list_tree(directory, &mut BTreeSet::new()).await?;
+            self.report_omitted_homes();
             self.pins.metadata_reader.record_returned(version.file_key, version.entry.clone());
         }
         Ok(())
@@ -224,12 +233,16 @@ impl PinFollower {
     }
 
     /// Stores the directories from the root to the pin, so that they can be listed offline.
-    async fn list_ancestors(&mut self) -> DriveResult<()> {
-        let namespace = &self.pins.namespace;
+    async fn list_ancestors(&mut self, ancestor: DeepestAncestor) -> DriveResult<()> {
+        let (namespace, roster) = (&self.pins.namespace, self.pins.roster.get_roster());
         let Some((parent, _)) = self.path.split_last() else { return Ok(()) };
         let (_, directories) = namespace.resolve_directories(&parent).await?;
         for directory in [DirectoryId::ROOT].into_iter().chain(directories) {
-            if !self.listed_ancestors.contains(&directory) {
+            let scope = roster.get_directory_scope(directory);
+            // A pin in a home does not wait for the root directory.
+            let is_skipped = scope != roster.get_directory_scope(ancestor.directory)
+                && !self.pins.metadata_reader.has_caught_up(scope);
+            if !is_skipped && !self.listed_ancestors.contains(&directory) {
                 let mut cursor = namespace.list_entries(directory, None, LISTING_PAGE_LENGTH, PEEK).await?.next;
                 while cursor.is_some() {
                     cursor = namespace.list_entries(directory, cursor, LISTING_PAGE_LENGTH, PEEK).await?.next;
@@ -243,6 +256,7 @@ impl PinFollower {
     async fn list_files(&mut self, ancestor: DeepestAncestor) -> DriveResult<()> {
         let mut listed = BTreeSet::new();
         self.tracked_directories.clear();
+        self.omitted_homes.clear();
         match ancestor.next_component {
             None => self.list_tree(ancestor.directory, &mut listed).await?,
             Some(file_key) if ancestor.is_parent => {
@@ -256,18 +270,44 @@ impl PinFollower {
         let mut tracked: BTreeSet<FileKey> = self.progress.lock().pending.keys().copied().collect();
         tracked.extend(self.progress.lock().outdated.keys());
         tracked.extend(self.pins.trees.iterate_files(self.pin).map(|file| file.file_key));
-        tracked.difference(&listed).for_each(|&file_key| self.retire_file(file_key));
+        let omitted_homes = BTreeSet::from_iter(self.omitted_homes.keys().copied());
+        let is_omitted = |log: FileKey| log.directory.get_volume_id().is_some_and(|id| omitted_homes.contains(&id));
+        tracked.difference(&listed).filter(|&&log| !is_omitted(log)).for_each(|&file_key| self.retire_file(file_key));
         let files = self.pins.trees.iterate_files(self.pin);
         self.lost_entries = files.filter(|file| self.pins.lacks_entry(file)).map(|file| file.file_key).collect();
-        self.directories.finish_listing(&self.pins, self.pin);
+        self.directories.finish_listing(&self.pins, self.pin, is_omitted);
+        self.report_omitted_homes();
         self.progress.lock().is_listed = true;
         Ok(())
+    }
+
+    /// Leaves the home of `directory` out of a pin of the whole drive if `is_unusable` holds for it, and returns `true` then.
+    fn omit_home(&mut self, directory: DirectoryId, is_unusable: impl Fn(&MetadataReader, Scope) -> bool) -> bool {
+        let roster = self.pins.roster.get_roster();
+        let home = roster.get_directory_volume(directory).filter(|volume| self.path.is_root() && volume.home.is_some());
+        let home = home.filter(|volume| is_unusable(&self.pins.metadata_reader, volume.get_scope()));
+        home.map(|volume| self.omitted_homes.insert(volume.id, volume.clone())).is_some()
+    }
+
+    fn report_omitted_homes(&self) {
+        self.progress.lock().omitted_homes = self.omitted_homes.values().map(|volume| volume.name.clone()).collect();
+    }
+
+    fn has_returned_home(&self) -> bool {
+        let (reader, mut scopes) = (&self.pins.metadata_reader, self.omitted_homes.values().map(Volume::get_scope));
+        scopes.any(|scope| reader.has_caught_up(scope) && !reader.is_scope_cut_off(scope))
     }
 
     async fn list_tree(&mut self, top: DirectoryId, listed: &mut BTreeSet<FileKey>) -> DriveResult<()> {
         let mut unvisited = vec![(top, None)];
         while let Some((directory, cursor)) = unvisited.pop() {
-            let page = self.pins.namespace.list_logs(directory, cursor, LISTING_PAGE_LENGTH, PEEK).await?;
+            if self.omit_home(directory, |reader, scope| !reader.has_caught_up(scope)) {
+                continue;
+            }
+            let page = match self.pins.namespace.list_logs(directory, cursor, LISTING_PAGE_LENGTH, PEEK).await {
+                Err(_) if self.omit_home(directory, MetadataReader::is_scope_cut_off) => continue,
+                result => result?,
+            };
             self.tracked_directories.insert(directory);
             unvisited.extend(page.next.map(|next| (directory, Some(next))));
             for entry in page.entries {

@@ -46,6 +46,8 @@ pub(super) struct PinProgress {
     pub ancestor: Option<DeepestAncestor>,
     /// Whether `pending` covers the whole pinned tree.
     pub is_listed: bool,
+    /// The names of the homes that are the exception to `is_listed`.
+    pub omitted_homes: Vec<String>,
     /// Whether a directory is not recorded yet, so that it would have no previous tree.
     pub has_unrecorded_directories: bool,
     /// Whether the rows of an earlier run have been compared with the store.
@@ -91,6 +93,7 @@ impl PinProgress {
             local_bytes: intact_bytes + sum_pending(|file| file.local_bytes.min(file.size.saturating_sub(1))),
             complete: is_verified
                 && self.is_listed
+                && self.omitted_homes.is_empty()
                 && !self.has_unrecorded_directories
                 && self.pending.is_empty()
                 && self.outdated.is_empty()
@@ -110,6 +113,9 @@ impl PinProgress {
         } else if !self.damaged.is_empty() {
             let detail = format!("the pin of /{path} has lost data of {} of its files", self.damaged.len());
             ("pin_damaged", detail, "Keep this peer connected until it has downloaded them again.")
+        } else if !self.omitted_homes.is_empty() {
+            let detail = format!("the pin of /{path} is not updated in these homes: {:?}", self.omitted_homes);
+            ("pin_home_unavailable", detail, "It continues there when their sites are reachable.")
         } else {
             return None;
         };

@@ -7,9 +7,11 @@ use meshdrive_core::ids::{FileKey, PeerId};
 use meshdrive_core::interface::Consistency;
 use meshdrive_core::liveness::Liveness;
 use meshdrive_core::record::LogId;
+use meshdrive_core::volumes::Scope;
 
 use crate::gossip::messages::Coverage;
 use crate::gossip::policy::Read;
+use crate::gossip::scopes::has_quorum;
 use crate::gossip::view::Selection;
 use crate::gossip::{ListedEntry, MetadataReader, ReadError, ReadPolicy, Visibility};
 
@@ -22,25 +24,24 @@ impl MetadataReader {
         self.context.liveness.get_topology().monitor_ranking.iter().copied().take(count).collect()
     }
 
-    /// Makes this server's published view include every version that was decided before the call.
-    pub(crate) async fn sync_drive(&self, timeout: Duration) -> Result<(), ReadError> {
+    /// Makes this server's published view include every version of `scope` that was decided before the call.
+    pub(crate) async fn sync_scope(&self, scope: Scope, timeout: Duration) -> Result<(), ReadError> {
         let (context, roster) = (&self.context, self.context.roster.get_roster());
         let read = Read::begin(&context.environment, ReadPolicy::new(Consistency::Latest, timeout));
         let build_error = |shard| ReadError::Unavailable(format!("no quorum of shard {shard} answered"));
-        for (shard, row) in roster.iterate_file_shards() {
-            let acceptors = &row.get_acceptor_set().acceptors;
-            if acceptors.iter().filter(|&&server| context.liveness.is_live(server)).count() <= acceptors.len() / 2 {
-                return Err(build_error(shard));
-            }
+        let shards = context.list_scope_shards(scope);
+        if let Some(&shard) =
+            shards.iter().find(|&&it| !has_quorum(&roster, it, |server| context.liveness.is_live(server)))
+        {
+            return Err(build_error(shard));
         }
-        let shards = context.list_shards();
         let synced_shards = context.consensus.recovery.sync_shards(&shards, timeout).await;
         for shard in shards {
             synced_shards.contains(&shard).then_some(()).ok_or_else(|| build_error(shard))?;
             context.check_acceptors(shard, read).await?;
             context.check_epoch(shard, read).await?;
         }
-        let held_keys = self.view.list_all_held_logs(MAX_HELD_LOGS);
+        let held_keys = self.view.list_scope_held_logs(scope, MAX_HELD_LOGS);
         let selections = self.view.select_entries(&held_keys, Coverage::Current, read).await;
         let is_published = |selection: &Selection| matches!(selection, Selection::Published(..));
         match held_keys.len() < MAX_HELD_LOGS && selections.iter().all(is_published) {

@@ -241,10 +241,11 @@ impl MetadataReader {
     ) -> Result<(NameRange, Coverage), ReadError> {
         let (context, read) = (&*self.context, self.begin_page(policy));
         self.record_use(range.directory);
-        context.check_acceptors(context.get_shard(range.directory), read).await?;
+        let shard = context.wait_for_shard(range.directory, read).await?;
+        context.check_acceptors(shard, read).await?;
         let covered =
             self.source.refresh_page(range.directory, range.after, limit.clamp(1, MAX_PAGE_LENGTH), read).await?;
-        context.check_epoch(context.get_shard(range.directory), read).await?;
+        context.check_epoch(shard, read).await?;
         self.reach_floors(range.directory, covered.end, read).await?;
         Ok((NameRange { end: covered.end, ..range }, covered.coverage))
     }

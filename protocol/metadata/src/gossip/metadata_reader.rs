@@ -245,7 +245,7 @@ impl MetadataReader {
     pub(crate) async fn refresh_file(&self, file_key: FileKey, read: Read) -> Result<Coverage, ReadError> {
         let Context { environment, heads, consensus, .. } = &*self.context;
         let log = LogId::File(file_key);
-        let shard = self.context.get_shard(file_key.directory);
+        let shard = self.context.wait_for_shard(file_key.directory, read).await?;
         self.record_use(file_key.directory);
         if self.find_volume_root(file_key, environment.get_remaining_time(read.deadline)).await {
             return Ok(Coverage::Current);

@@ -12,6 +12,7 @@ use meshdrive_core::volumes::Scope;
 
 use crate::gossip::ReadError;
 use crate::gossip::context::Context;
+use crate::gossip::policy::Read;
 
 /// How long a server must be down to count toward a cut-off shard. A peer that has just started needs that long to hear
 /// of the servers behind a slow link.
@@ -27,6 +28,27 @@ pub(crate) fn has_quorum(roster: &Roster, shard: ShardId, is_counted: impl Fn(Pe
 impl Context {
     pub fn get_scope(&self, directory: DirectoryId) -> Scope {
         self.roster.get_roster().get_directory_scope(directory)
+    }
+
+    /// Returns whether this peer's roster has the volume of `directory`, if that is in one. Otherwise its shard is unknown.
+    pub fn knows_volume(&self, directory: DirectoryId) -> bool {
+        directory.get_volume_id().is_none_or(|id| self.roster.get_roster().get_volume(id).is_some())
+    }
+
+    /// Returns the shard of `directory`, once the roster has its volume.
+    pub async fn wait_for_shard(&self, directory: DirectoryId, read: Read) -> Result<ShardId, ReadError> {
+        loop {
+            let version = self.roster.get_roster().version;
+            if self.knows_volume(directory) {
+                return Ok(self.get_shard(directory));
+            }
+            let (timeout, change) =
+                (self.environment.get_remaining_time(read.deadline), self.roster.wait_for_version(version + 1));
+            let result = self.environment.run_with_timeout(timeout, Box::pin(change)).await;
+            result.map_err(|_| {
+                ReadError::CatchingUp(format!("this peer does not know the volume of the directory {directory}"))
+            })?;
+        }
     }
 
     pub fn list_scope_shards(&self, scope: Scope) -> Vec<ShardId> {

@@ -70,6 +70,15 @@ pub(crate) fn build_moved_error(path: &DrivePath) -> DriveError {
     DriveError::Unavailable(format!("a directory above {:?} was moved during the call; retry", path.as_str()))
 }
 
+/// Each attempt to resolve `path` has failed. A slow creation of a directory causes that as well as a move.
+pub(crate) fn build_resolution_timeout(path: &DrivePath) -> DriveError {
+    DriveError::Unavailable(format!(
+        "the directories above {:?} were not created or confirmed in time, because the servers are slow or other writes \
+         change them; retry",
+        path.as_str()
+    ))
+}
+
 /// The directories above a path, at one instant during the call.
 pub(crate) struct ConfirmedPath {
     /// The log that the path leads to once its missing directories are created.
@@ -208,7 +217,7 @@ impl Namespace {
                 return Ok(components);
             }
             if self.environment.get_time() >= deadline {
-                return Err(build_moved_error(path));
+                return Err(build_resolution_timeout(path));
             }
             file_keys = components.iter().map(|component| component.location.file_key).collect();
             let states =

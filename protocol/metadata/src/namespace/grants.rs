@@ -1,10 +1,12 @@
 //! Adds shards to the grants of directories in the background, so that the next write below them can claim its path.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use event_listener::Event;
+use futures::future::{Either, select};
 use meshdrive_consensus::paxos::{BuildContext, Draft};
 use meshdrive_core::certificate::CertifiedRecord;
 use meshdrive_core::environment::wait_until;
@@ -12,6 +14,7 @@ use meshdrive_core::ids::{DirectoryId, FileKey, ShardId, Slot};
 use meshdrive_core::interface::DEFAULT_TIMEOUT;
 use meshdrive_core::link::{LinkChange, get_link_target};
 use meshdrive_core::record::{LogId, Record};
+use meshdrive_core::volumes::Scope;
 use parking_lot::Mutex;
 
 use crate::namespace::Namespace;
@@ -84,21 +87,36 @@ impl Namespace {
     }
 
     /// Adds `shards` to the link in `file_key`, unless another record than that of `closing_slot` is closing it.
+    ///
+    /// After a collision with another peer's record, it adds every shard.
     pub(crate) async fn commit_grants(&self, file_key: FileKey, shards: BTreeSet<ShardId>, closing_slot: Option<Slot>) {
         let is_needed = |head: &Record| match head.is_closing() {
             true => closing_slot == Some(head.slot),
             false => lacks_grant(head, &shards),
         };
-        if self.heads.get_head(LogId::File(file_key)).is_none_or(|head| !is_needed(&head)) {
+        let read_head = || self.heads.get_head(LogId::File(file_key));
+        if read_head().is_none_or(|head| !is_needed(&head)) {
             return;
         }
         let build_draft = |context: &BuildContext| {
             let is_directory = get_link_target(context.entry.as_ref()).is_some();
-            let is_needed = is_directory && context.head.as_ref().is_some_and(|head| is_needed(head));
-            is_needed.then(|| Draft::Link(LinkChange::Grant(shards.clone()))).ok_or(())
+            context.head.as_ref().filter(|head| is_directory && is_needed(head)).ok_or(())?;
+            // Otherwise the grants of a directory in which many peers create subdirectories would occupy its log, and its
+            // move would wait behind them.
+            let is_contended = context.attempt > 0;
+            let all_shards = context.roster.iterate_scope_shards(Scope::HashShards);
+            Ok::<_, ()>(Draft::Link(LinkChange::Grant(if is_contended {
+                all_shards.collect()
+            } else {
+                shards.clone()
+            })))
         };
-        let request = self.build_link_request(file_key, DEFAULT_TIMEOUT);
-        if let Err(error) = self.consensus.proposer.commit_with(request, build_draft).await {
+        // A refusal would take a ballot, and so delay the log's other writers.
+        let is_superseded = || read_head().filter(|head| head.writer != self.environment.peer_id && !is_needed(head));
+        let supersession = pin!(wait_until(self.metadata_reader.signals.get_signal(file_key), is_superseded));
+        let commit =
+            pin!(self.consensus.proposer.commit_with(self.build_link_request(file_key, DEFAULT_TIMEOUT), build_draft));
+        if let Either::Left((Err(error), _)) = select(commit, supersession).await {
             tracing::debug!(%file_key, ?error, "a later write below the directory asks for its grant again");
         }
     }

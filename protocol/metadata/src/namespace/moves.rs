@@ -11,7 +11,7 @@ use meshdrive_core::path::DrivePath;
 
 use crate::gossip::{ReadPolicy, Visibility};
 use crate::namespace::commits::Change;
-use crate::namespace::confirmed_paths::{ConfirmedPath, build_moved_error};
+use crate::namespace::confirmed_paths::{ConfirmedPath, build_resolution_timeout};
 use crate::namespace::directory_moves::Ancestor;
 use crate::namespace::errors::build_conflict;
 use crate::namespace::replaced_trees::ReplacedDirectory;
@@ -73,7 +73,7 @@ impl Namespace {
             }
             let now = self.environment.get_time();
             if now > *deadline.get_or_insert(now.saturating_add(options.timeout)) {
-                return Err(build_moved_error(&to));
+                return Err(build_resolution_timeout(&to));
             }
             creation = DirectoryCreation::InOrder;
         }

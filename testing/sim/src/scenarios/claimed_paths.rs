@@ -139,6 +139,40 @@ fn directory_is_renamed_again_and_again_while_two_peers_save_below_it() {
 }
 
 #[test]
+fn move_of_a_directory_does_not_wait_behind_the_grants_of_its_new_subdirectories() {
+    const WRITER_COUNT: u32 = 8;
+    for seed in 1..=3 {
+        let simulation = Simulation::new(seed);
+        let cluster = start_sized_cluster(&simulation, WRITER_COUNT, 128);
+        separate_sites(&simulation, &cluster);
+        let mover = create_client(&cluster, PeerId(WRITER_COUNT));
+        simulation.block_on(mover.submit_once(Write::CreateDirectory(Target::new("a")))).unwrap();
+        let (source, save_count, is_finished) =
+            (simulation.block_on(mover.read_target("a")), Cell::new(0), Cell::new(false));
+        let run_move = async {
+            while save_count.get() < 2 * WRITER_COUNT {
+                simulation.sleep(ROUND_TRIP / 4).await;
+            }
+            let start_time = simulation.get_time();
+            mover.submit_once(Write::Move { source, destination: Target::new("b") }).await.unwrap();
+            is_finished.set(true);
+            (simulation.get_time() - start_time).div_duration_f64(ROUND_TRIP)
+        };
+        let save_repeatedly = async |peer| {
+            let services = cluster.get_services(PeerId(peer)).unwrap();
+            for index in (0..).take_while(|_| !is_finished.get()) {
+                let (path, body) = (parse_path(&format!("a/{peer}-{index}/f")), Bytes::from("x").into());
+                services.write_file(&path, WriteMode::Replace, body, WriteOptions::default()).await.unwrap();
+                save_count.set(save_count.get() + 1);
+            }
+        };
+        let (round_trips, _) = simulation.block_on(join(run_move, join_all((0..WRITER_COUNT).map(save_repeatedly))));
+        assert!(round_trips < 13.0, "with seed {seed}, the move takes {round_trips} round trips, and 4 alone");
+        assert_eq!(cluster.checker.take_results().0, None);
+    }
+}
+
+#[test]
 fn link_that_a_crashed_remover_has_closed_is_opened_again() {
     let simulation = Simulation::new(1);
     let cluster = start_drive(&simulation, &[]);

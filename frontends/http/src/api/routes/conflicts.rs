@@ -2,7 +2,7 @@
 
 use axum::Json;
 use axum::extract::State;
-use futures::{StreamExt, TryStreamExt};
+use futures::StreamExt;
 use meshdrive_client::trees::OpenConflict;
 use meshdrive_client::wire::ReadQuery;
 use meshdrive_core::interface::{DriveError, PageRequest};
@@ -22,6 +22,9 @@ pub struct ConflictList {
     conflicts: Vec<OpenConflict>,
     /// Whether there are more than `limit` copies.
     truncated: bool,
+    /// The volumes whose contents are missing, because their homes are unreachable.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    omitted_volumes: Vec<DrivePath>,
 }
 
 /// List the conflict copies below a directory, or those of a file
@@ -37,10 +40,18 @@ pub async fn list_conflicts(
     Parsed(ListingOptions(options)): Parsed<ListingOptions>,
 ) -> ApiResult<Json<ConflictList>> {
     let limit = select_limit(&page);
-    let conflicts = meshdrive_client::trees::list_conflicts(&*backend.drive, path, options).await?.boxed();
-    let mut conflicts: Vec<_> = conflicts.take(limit + 1).try_collect().await.map_err(DriveError::from)?;
+    let mut results = meshdrive_client::trees::list_conflicts(&*backend.drive, path, options).await?.boxed();
+    let (mut conflicts, mut omitted_volumes) = (Vec::new(), Vec::new());
+    while conflicts.len() <= limit
+        && let Some(result) = results.next().await
+    {
+        match result {
+            Ok(conflict) => conflicts.push(conflict),
+            Err(error) => omitted_volumes.push(error.get_omitted_volume().ok_or_else(|| DriveError::from(error))?),
+        }
+    }
     let truncated = conflicts.len() > limit;
     conflicts.truncate(limit);
     conflicts.sort_unstable_by(|left, right| left.path.iterate_names().cmp(right.path.iterate_names()));
-    Ok(Json(ConflictList { conflicts, truncated }))
+    Ok(Json(ConflictList { conflicts, truncated, omitted_volumes }))
 }

@@ -45,7 +45,7 @@ pub async fn search_tree(
     let mut entries: Vec<_> = matches.take(limit + 1).try_collect().await.map_err(DriveError::from)?;
     let truncated = entries.len() > limit;
     entries.truncate(limit);
-    Ok(Json(SearchResult { entries, truncated, next_cursor: None }))
+    Ok(Json(SearchResult { entries, truncated, next_cursor: None, omitted_volumes: Vec::new() }))
 }
 
 /// List the changes below a directory
@@ -73,7 +73,7 @@ pub async fn list_changes(
     let truncated = versions.len() > limit;
     versions.truncate(limit);
     let next_cursor = versions.last().filter(|_| truncated).map(|last| ChangeCursor::from(last).to_string());
-    Ok(Json(ChangeList { versions, truncated, next_cursor }))
+    Ok(Json(ChangeList { versions, truncated, next_cursor, omitted_volumes: Vec::new() }))
 }
 
 /// Get the totals of a file or tree

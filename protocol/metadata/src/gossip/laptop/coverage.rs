@@ -121,28 +121,15 @@ impl CoverageMarks {
         keys.into_iter().map(DirectoryId).collect()
     }
 
-    /// Each key of `table` begins with a directory ID.
     fn list_keys<const N: usize>(
         &self,
         table: Table,
-        (roster, scope): (&Roster, Scope),
-        mut after: Option<[u8; N]>,
+        scope: (&Roster, Scope),
+        after: Option<[u8; N]>,
         limit: usize,
     ) -> Vec<[u8; N]> {
-        let volume = roster.iterate_scope_shards(scope).next().and_then(|shard| roster.get_shard_volume(shard));
-        // The ID of a volume's root directory ends with 8 zero bytes, where the others have a hash.
-        let prefix = volume.map_or(Vec::new(), |volume| DirectoryId::for_volume_root(volume.id).0[..8].to_vec());
-        let is_in_scope =
-            |key: &[u8; N]| key.first_chunk().is_some_and(|&id| roster.get_directory_scope(DirectoryId(id)) == scope);
-        loop {
-            let start = after.as_ref().map(|key| &key[..]);
-            let rows = self.environment.database.scan_prefix::<Mark>(table, &prefix, start, limit);
-            let mut keys = Vec::from_iter(rows.into_iter().filter_map(|(key, _)| key.try_into().ok()));
-            after = keys.last().copied();
-            keys.retain(is_in_scope);
-            if !keys.is_empty() || after.is_none() {
-                return keys;
-            }
-        }
+        let rows =
+            self.environment.database.scan_scope::<Mark>(table, scope, after.as_ref().map(|key| &key[..]), limit);
+        rows.into_iter().filter_map(|(key, _)| key.try_into().ok()).collect()
     }
 }

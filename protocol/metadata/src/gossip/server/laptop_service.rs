@@ -150,8 +150,9 @@ impl LaptopService {
             let (mut coverages, mut newer_heads) = (Vec::new(), Vec::new());
             let (file_count, mut budget) = (slots.len(), ByteBudget::new());
             for (file_key, slot) in &mut slots {
+                let is_known = self.context.knows_volume(file_key.directory);
                 let shard = self.context.get_shard(file_key.directory);
-                if !heads.is_current(shard) {
+                if !is_known || !heads.is_current(shard) {
                     coverages.push(Coverage::Unknown);
                     continue;
                 }
@@ -174,6 +175,7 @@ impl LaptopService {
     async fn query_heads(self: Arc<Self>, laptop: PeerId, request: QueryHeads) -> (QueryReply, Voucher, RosterVersion) {
         let Context { heads, consensus, .. } = &*self.context;
         let required_round = self.access_session(laptop, request.boot_id, |_, round| round);
+        let is_known = self.context.knows_volume(request.query.get_directory());
         let shards = match request.query {
             HeadQuery::DirectoryLogs(directory) => self.context.list_scope_shards(self.context.get_scope(directory)),
             HeadQuery::Page { directory, .. } => {
@@ -181,7 +183,9 @@ impl LaptopService {
                 vec![self.context.get_shard(directory)]
             }
         };
-        let coverage = if !request.is_latest {
+        let coverage = if !is_known {
+            Coverage::Unknown
+        } else if !request.is_latest {
             self.sync.get_joint_coverage(&shards, required_round)
         } else if !shards.iter().any(|&shard| self.context.is_cut_off(shard))
             && consensus.recovery.sync_shards(&shards, SYNC_TIMEOUT).await.len() == shards.len()

@@ -1,13 +1,12 @@
 //! Reads the changed logs of a server's published view at one instant.
 
-use std::ops::Bound::Unbounded;
-
 use meshdrive_consensus::heads::QueuedLog;
 use meshdrive_core::entry::Entry;
 use meshdrive_core::ids::{FileKey, Version};
 use meshdrive_core::record::LogId;
+use meshdrive_core::volumes::Scope;
 
-use super::{HELD_LOGS, PublishedView};
+use super::{HELD_LOGS, LogView, PublishedView};
 
 /// A log of the change queue, with its published state.
 pub(crate) struct ChangedLog {
@@ -20,9 +19,9 @@ pub(crate) struct ChangedLog {
 }
 
 impl PublishedView {
-    /// Returns the logs of the first `limit` rows of the change queue that follow `after`. No transaction is published
+    /// Returns the logs of the first `limit` rows of `scope` in the change queue that follow `after`. No transaction is published
     /// during the call.
-    pub fn read_changed_logs(&self, after: Option<&[u8]>, limit: usize) -> Vec<ChangedLog> {
+    pub fn read_changed_logs(&self, scope: Scope, after: Option<&[u8]>, limit: usize) -> Vec<ChangedLog> {
         let (heads, _guard) = (&self.context.heads, self.snapshots.lock());
         let describe_log = |(file_key, queued)| {
             let head = heads.get_head(LogId::File(file_key));
@@ -30,12 +29,13 @@ impl PublishedView {
             let expired_version = head.map_or(0, |head| head.get_expired_version());
             ChangedLog { file_key, queued, entry: log.entry, expired_version, is_held: log.basis.is_some() }
         };
-        heads.read_change_queue(after, limit).into_iter().map(describe_log).collect()
+        heads.read_change_queue(scope, after, limit).into_iter().map(describe_log).collect()
     }
 
-    /// Returns the first `limit` held logs of all directories.
-    pub fn list_all_held_logs(&self, limit: usize) -> Vec<FileKey> {
-        let rows = self.context.environment.database.scan(HELD_LOGS, Unbounded, Unbounded, limit);
+    /// Returns the first `limit` held logs of `scope`.
+    pub fn list_scope_held_logs(&self, scope: Scope, limit: usize) -> Vec<FileKey> {
+        let scope = (&*self.context.roster.get_roster(), scope);
+        let rows = self.context.environment.database.scan_scope::<LogView>(HELD_LOGS, scope, None, limit);
         rows.into_iter().filter_map(|(key, _)| key.try_into().ok().map(FileKey::from_bytes)).collect()
     }
 }

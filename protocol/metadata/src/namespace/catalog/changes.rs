@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use super::Catalog;
 use super::items::Target;
 use super::requests::{MAX_CONCURRENT_READS, ShownVersions};
+use super::scopes::OmittedHomes;
 use super::subtrees::Node;
 use crate::gossip::ReadPolicy;
 use crate::namespace::resolution::Location;
@@ -77,7 +78,7 @@ impl Catalog {
     /// The page ends early at `deadline`.
     pub(super) async fn scan_changes(
         &self,
-        root: Target,
+        (root, omitted): (Target, &OmittedHomes),
         filter: &ChangeFilter,
         (limit, deadline): (usize, MonotonicTime),
         shown: &mut ShownVersions,
@@ -85,7 +86,11 @@ impl Catalog {
         let (mut steps, mut nodes, mut versions) = (Steps::new(), BTreeMap::new(), Vec::new());
         let root_ids = BTreeSet::from_iter(root.directories);
         for &id in &root_ids {
-            self.queue_directory(Node { id, path: root.path.clone(), links: root.links.clone() }, filter, &mut steps);
+            self.queue_directory(
+                Node { id, path: root.path.clone(), links: root.links.clone() },
+                (filter, omitted),
+                &mut steps,
+            );
         }
         let (mut member_matches, mut last_position) = (BTreeMap::new(), None);
         while let Some(((saved_ns, _, position), step)) = steps.pop_last()
@@ -96,8 +101,8 @@ impl Catalog {
             let row = match step {
                 Step::Enter(_) if nodes.contains_key(&directory) => continue,
                 Step::Enter(node) => {
-                    for child in &self.get_subtree(directory).children {
-                        self.queue_directory(node.enter_child(child)?, filter, &mut steps);
+                    for child in &self.sum_subtree(directory, omitted).children {
+                        self.queue_directory(node.enter_child(child)?, (filter, omitted), &mut steps);
                     }
                     self.queue_rows(directory, filter.cursor, &mut steps);
                     nodes.insert(directory, node);
@@ -110,6 +115,9 @@ impl Catalog {
                     row
                 }
             };
+            if self.namespace.metadata_reader.context.is_deleted_volume(file_key) {
+                continue;
+            }
             let next_cursor = last_position.replace(position);
             if next_cursor.is_some() && self.namespace.environment.get_time() >= deadline {
                 return Ok(Changes { versions, next_cursor });
@@ -132,9 +140,11 @@ impl Catalog {
     }
 
     /// Queues `node` at the time of its tree's newest save, unless all its saves precede the cursor.
-    fn queue_directory(&self, node: Node, filter: &ChangeFilter, steps: &mut Steps) {
+    fn queue_directory(&self, node: Node, (filter, omitted): (&ChangeFilter, &OmittedHomes), steps: &mut Steps) {
         let max_time_ns = filter.cursor.map_or(i64::MAX, |cursor| cursor.saved_ns);
-        if let Some(times_ns) = self.get_subtree(node.id).times_ns.filter(|times_ns| *times_ns.start() <= max_time_ns) {
+        if let Some(times_ns) =
+            self.sum_subtree(node.id, omitted).times_ns.filter(|times_ns| *times_ns.start() <= max_time_ns)
+        {
             steps.insert((*times_ns.end(), true, find_upper_bound(node.id, 0)), Step::Enter(node));
         }
     }
@@ -159,11 +169,21 @@ impl Catalog {
     }
 
     /// Describes `changes` as a history does. It omits the versions whose records no acceptor has any more.
-    pub(super) async fn describe_changes(&self, changes: Changes, timeout: Duration) -> DriveResult<ChangeList> {
+    pub(super) async fn describe_changes(
+        &self,
+        changes: Changes,
+        omitted: &OmittedHomes,
+        timeout: Duration,
+    ) -> DriveResult<ChangeList> {
         let (versions, next_cursor) = (changes.versions, changes.next_cursor.map(|position| position.to_string()));
         let describe_change = |(parent, position)| self.describe_change(parent, position, timeout);
         let versions = stream::iter(versions).map(describe_change).buffered(MAX_CONCURRENT_READS).try_concat().await?;
-        Ok(ChangeList { versions, truncated: next_cursor.is_some(), next_cursor })
+        Ok(ChangeList {
+            versions,
+            truncated: next_cursor.is_some(),
+            next_cursor,
+            omitted_volumes: self.list_volume_paths(omitted),
+        })
     }
 
     async fn describe_change(

@@ -73,7 +73,7 @@ impl Item {
 pub(super) struct Target {
     /// In its stored spelling.
     pub path: DrivePath,
-    /// `None` for the root directory.
+    /// `None` for the root directory of the drive or of a volume.
     pub item: Option<Item>,
     /// The directories that have or had the path. Only the first can exist.
     pub directories: Vec<DirectoryId>,
@@ -121,7 +121,16 @@ impl Catalog {
     pub(super) fn find_target(&self, path: &DrivePath) -> DriveResult<Option<Target>> {
         let (naming_key, directories) = (self.namespace.get_naming_key()?, vec![DirectoryId::ROOT]);
         let mut target = Target { path: DrivePath::ROOT, item: None, directories, is_current: true, links: Vec::new() };
-        for name in path.iterate_names() {
+        let mut names = path.iterate_names();
+        // The catalog of a home's server lacks the root entry.
+        if let Some(volume) = self.namespace.find_volume(path) {
+            if volume.is_deleted {
+                return Ok(None);
+            }
+            (target.path, target.directories) = (volume.name.parse()?, vec![DirectoryId::for_volume_root(volume.id)]);
+            names.next();
+        }
+        for name in names {
             let find_item = |&directory: &DirectoryId| {
                 let file_key = resolve_name(&naming_key, directory, name);
                 let item = self.read_page(file_key).0.into_iter().find(|item| item.name_hash == file_key.name_hash);

@@ -7,6 +7,7 @@ mod changes;
 mod collection;
 mod items;
 mod requests;
+mod scopes;
 mod search;
 mod snapshots;
 mod subtrees;
@@ -24,19 +25,21 @@ use meshdrive_consensus::heads::{QUEUED_CHANGES, QueuedChange};
 use meshdrive_core::codec::encode;
 use meshdrive_core::encryption::SecretKey;
 use meshdrive_core::environment::{Database, Table, WriteBatch};
-use meshdrive_core::ids::PeerId;
 use meshdrive_core::interface::DEFAULT_TIMEOUT;
 use meshdrive_core::roster::PeerKind;
+use meshdrive_core::volumes::Scope;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::sync::{Mutex, Semaphore};
 
 use crate::namespace::Namespace;
 
-/// The servers that keep a catalog. Any 2 may fail.
+/// The servers that keep a catalog of the drive, and those that keep one of each home. Any 2 may fail.
 const CATALOG_SERVER_COUNT: usize = 3;
 /// Bounds the backlog that a query must apply first.
 const UPDATE_INTERVAL: Duration = Duration::from_secs(10);
+/// Queries wait while a home is updated, so that step gives up sooner.
+const HOME_UPDATE_TIMEOUT: Duration = Duration::from_secs(3);
 /// The queries that one server runs or queues.
 const MAX_CONCURRENT_QUERIES: usize = 64;
 /// The rows that a scan reads before it lets other tasks run.
@@ -79,10 +82,6 @@ impl Catalog {
         catalog
     }
 
-    fn list_servers(&self) -> Vec<PeerId> {
-        self.namespace.metadata_reader.list_top_servers(CATALOG_SERVER_COUNT)
-    }
-
     async fn maintain_tables(self: Arc<Self>) {
         let Namespace { environment, roster, heads, .. } = &*self.namespace;
         if !self.has_valid_key() {
@@ -93,30 +92,33 @@ impl Catalog {
             if current_roster.get_peer(environment.peer_id).is_some_and(|peer| peer.kind == PeerKind::Laptop) {
                 return;
             }
-            let (guard, is_selected) =
-                (self.table_lock.lock().await, self.list_servers().contains(&environment.peer_id));
-            if !is_selected || !heads.has_change_queue() {
+            let (guard, selected_logs) = (self.table_lock.lock().await, self.select_logs());
+            if selected_logs.is_none() || selected_logs != heads.get_queued_logs() {
                 self.clear_tables().await;
-            }
-            if !is_selected {
-                drop(guard);
-                roster.wait_for_version(current_roster.version + 1).await;
-                continue;
-            }
-            if !heads.has_change_queue() {
-                heads.enable_change_queue();
-            }
-            if let Err(error) = self.update_tables(DEFAULT_TIMEOUT).await {
-                tracing::debug!(%error, "cannot update the catalog");
+                selected_logs.clone().into_iter().for_each(|logs| heads.enable_change_queue(logs));
             }
             drop(guard);
+            let Some(logs) = selected_logs else {
+                roster.wait_for_version(current_roster.version + 1).await;
+                continue;
+            };
+            for scope in current_roster.iterate_scopes() {
+                let timeout = if scope == Scope::HashShards { DEFAULT_TIMEOUT } else { HOME_UPDATE_TIMEOUT };
+                if scopes::list_root_directories(&current_roster, scope).first().is_some_and(|&top| logs.contains(top))
+                {
+                    let _guard = self.table_lock.lock().await;
+                    if let Err(error) = self.update_tables(scope, timeout).await {
+                        tracing::debug!(?scope, %error, "cannot update the catalog");
+                    }
+                }
+            }
             environment.sleep(UPDATE_INTERVAL).await;
         }
     }
 
     async fn clear_tables(&self) {
         *self.snapshots.lock() = Default::default();
-        if self.namespace.heads.has_change_queue() {
+        if self.namespace.heads.get_queued_logs().is_some() {
             self.namespace.heads.disable_change_queue();
         }
         let tables = [

@@ -1,6 +1,6 @@
 //! The request by which any peer queries a catalog.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -120,7 +120,7 @@ impl Catalog {
         loop {
             let (server, token) = cursor.map(|cursor| (PeerId(cursor.id), cursor.position)).unzip();
             let query = Query::Names { filter: filter.clone(), has_deleted, token, limit: limit - entries.len() };
-            let servers = server.map_or_else(|| self.list_servers(), |server| vec![server]);
+            let servers = server.map_or_else(|| self.list_servers(path), |server| vec![server]);
             let request = QueryCatalog { path: path.clone(), query, timeout };
             let mut part: SearchResult = match self.ask_servers(servers, &request).await {
                 Err(DriveError::Unavailable(_) | DriveError::PathConflict(_)) if server.is_some() => {
@@ -147,14 +147,18 @@ impl Catalog {
         timeout: Duration,
     ) -> DriveResult<ChangeList> {
         let (limit, mut versions) = (limit.clamp(1, MAX_PAGE_LENGTH), Vec::new());
+        let mut omitted_volumes = BTreeSet::new();
         loop {
             let query = Query::Changes { filter: filter.clone(), limit: limit - versions.len() };
             let mut part: ChangeList =
-                self.ask_servers(self.list_servers(), &QueryCatalog { path: path.clone(), query, timeout }).await?;
+                self.ask_servers(self.list_servers(path), &QueryCatalog { path: path.clone(), query, timeout }).await?;
             versions.append(&mut part.versions);
+            omitted_volumes.extend(part.omitted_volumes.drain(..));
             match &part.next_cursor {
                 Some(next_cursor) if versions.len() < limit => filter.cursor = Some(next_cursor.parse()?),
-                _ => return Ok(ChangeList { versions, ..part }),
+                _ => {
+                    return Ok(ChangeList { versions, omitted_volumes: omitted_volumes.into_iter().collect(), ..part });
+                }
             }
         }
     }
@@ -165,9 +169,10 @@ impl Catalog {
         let request = QueryCatalog { path: path.clone(), query: Query::Usage, timeout };
         let deadline = environment.get_time().saturating_add(timeout);
         loop {
-            match self.ask_servers(self.list_servers(), &request).await {
+            match self.ask_servers(self.list_servers(path), &request).await {
                 Err(DriveError::Unavailable(_) | DriveError::CatchingUp(_) | DriveError::Overloaded(_))
-                    if environment.get_remaining_time(deadline) > RETRY_INTERVAL =>
+                    if environment.get_remaining_time(deadline) > RETRY_INTERVAL
+                        && !self.namespace.metadata_reader.is_scope_cut_off(self.get_scope(path)) =>
                 {
                     environment.sleep(RETRY_INTERVAL).await
                 }
@@ -231,26 +236,19 @@ impl Catalog {
     }
 
     async fn answer_query(&self, sender: PeerId, request: QueryCatalog) -> DriveResult<CatalogReply> {
-        let Namespace { environment, roster, heads, metadata_reader, .. } = &*self.namespace;
+        let Namespace { environment, roster, .. } = &*self.namespace;
         let (QueryCatalog { path, query, .. }, timeout) = (&request, request.timeout.min(MAX_STEP_TIMEOUT));
         let build_overload_error = || DriveError::Overloaded("the servers have too many queries of trees".to_owned());
         let _permit = self.query_permits.try_acquire().map_err(|_| build_overload_error())?;
-        let check_scan = || match heads.is_initial_scan_complete() {
-            true => Ok(()),
-            false => Err(DriveError::CatchingUp("it is being built".to_owned())),
-        };
-        check_scan()?;
+        self.check_tables(path)?;
         let token = if let Query::Names { token, .. } = *query { token } else { None };
-        if token.is_none() {
-            // The sender may have seen any version that was decided before its request.
-            metadata_reader.sync_drive(timeout).await.map_err(convert_read_error)?;
-        }
+        // The sender may have seen any version that was decided before its request.
+        let homes = if token.is_none() { self.sync_scopes(path, timeout).await? } else { Vec::new() };
         let guard =
             environment.run_with_timeout(timeout, self.table_lock.lock()).await.map_err(|_| build_overload_error())?;
-        check_scan()?;
-        if token.is_none() {
-            self.update_tables(timeout).await?;
-        }
+        self.check_tables(path)?;
+        let omitted =
+            if token.is_none() { self.update_scopes(path, homes, timeout).await? } else { Default::default() };
         let find_root = || self.find_target(path)?.ok_or_else(|| build_not_found(path, None));
         let find_directory = |has_deleted: bool| match find_root()? {
             root if !root.is_current && !has_deleted => Err(build_not_found(path, None)),
@@ -264,7 +262,7 @@ impl Catalog {
         let answer = match *query {
             Query::Usage => {
                 let root = find_root()?;
-                let (is_deleted, usage) = (!root.is_current, self.sum_usage(root, &mut shown).await);
+                let (is_deleted, usage) = (!root.is_current, self.sum_usage(root, &omitted, &mut shown).await);
                 if is_deleted && usage.usage.retained_bytes == 0 {
                     return Err(build_not_found(path, None));
                 }
@@ -273,7 +271,7 @@ impl Catalog {
             Query::Names { ref filter, has_deleted, token, limit } => {
                 let scan = match token {
                     Some(token) => self.resume_scan(path, token)?,
-                    None => self.begin_scan(path, find_directory(has_deleted)?, has_deleted),
+                    None => self.begin_scan(path, (find_directory(has_deleted)?, omitted), has_deleted),
                 };
                 let page = (limit.clamp(1, MAX_PAGE_LENGTH), deadline);
                 let matches = self.scan_names(scan, (filter, has_deleted), page, &mut shown).await?;
@@ -282,9 +280,9 @@ impl Catalog {
             }
             Query::Changes { ref filter, limit } => {
                 let page = (limit.clamp(1, MAX_PAGE_LENGTH), deadline);
-                let changes = self.scan_changes(find_directory(true)?, filter, page, &mut shown).await?;
+                let changes = self.scan_changes((find_directory(true)?, &omitted), filter, page, &mut shown).await?;
                 drop(guard);
-                encode_answer(&self.describe_changes(changes, timeout).await?)
+                encode_answer(&self.describe_changes(changes, &omitted, timeout).await?)
             }
         };
         // The sync may have brought the sender's removal, and names that were saved after it.

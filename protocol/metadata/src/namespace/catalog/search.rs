@@ -12,6 +12,7 @@ use meshdrive_core::path::{DrivePath, fold_name};
 use super::Catalog;
 use super::items::{FIRST_HASH, Item, Target, get_next_hash};
 use super::requests::{MAX_CONCURRENT_READS, ShownVersions};
+use super::scopes::OmittedHomes;
 
 /// A page ends after this many deleted names that match. Each takes 34 bytes of the reply.
 const MAX_OMITTED_COUNT: usize = 8192;
@@ -21,12 +22,14 @@ pub(super) struct Matches {
     logs: Vec<(DrivePath, FileKey, Version)>,
     has_deleted: bool,
     next_cursor: Option<String>,
+    omitted_volumes: Vec<DrivePath>,
 }
 
 /// A depth-first traversal of one snapshot.
 #[derive(Clone, Default)]
 pub(super) struct Scan {
     pub snapshot_id: u64,
+    omitted: OmittedHomes,
     /// From the root of the search downward.
     levels: Vec<Level>,
 }
@@ -60,10 +63,15 @@ pub(super) fn build_cursor_error() -> DriveError {
 
 impl Catalog {
     /// Returns a scan of the current entries below `root`, which is at `path`.
-    pub(super) fn begin_scan(&self, path: &DrivePath, root: Target, has_deleted: bool) -> Scan {
+    pub(super) fn begin_scan(
+        &self,
+        path: &DrivePath,
+        (root, omitted): (Target, OmittedHomes),
+        has_deleted: bool,
+    ) -> Scan {
         let directories = root.directories.into_iter().take(if has_deleted { usize::MAX } else { 1 }).collect();
         let levels = vec![Level::new(path.clone(), root.links, directories)];
-        Scan { snapshot_id: self.snapshots.lock().get_current_id(), levels }
+        Scan { snapshot_id: self.snapshots.lock().get_current_id(), omitted, levels }
     }
 
     /// Returns the scan of `path` that was suspended under `token`.
@@ -111,6 +119,9 @@ impl Catalog {
                 }
                 continue;
             };
+            if item.directory_id.is_some_and(|id| self.is_deleted_volume(id)) {
+                continue;
+            }
             let file_key = FileKey { directory, name_hash: item.name_hash };
             let is_match = (item.may_be_conflict || !filter.is_conflict) && {
                 folded_path.clone_from(&level.folded_prefix);
@@ -133,14 +144,23 @@ impl Catalog {
                 }
             }
             let child_count = if has_deleted { usize::MAX } else { usize::from(item.is_directory()) };
-            let children = item.iterate_directories().take(child_count).filter(|&id| visited.insert(id));
+            let children = item
+                .iterate_directories()
+                .take(child_count)
+                .filter(|&id| self.is_included(id, &scan.omitted) && visited.insert(id));
             let children = VecDeque::from_iter(children);
             if !children.is_empty() {
                 let path = level.path.join(&item.name)?;
                 scan.levels.push(Level::new(path, vec![(file_key, item.version)], children));
             }
         }
-        Ok(Matches { logs, has_deleted, next_cursor: (!scan.levels.is_empty()).then(|| self.suspend_scan(scan)) })
+        let omitted_volumes = self.list_volume_paths(&scan.omitted);
+        Ok(Matches {
+            logs,
+            has_deleted,
+            omitted_volumes,
+            next_cursor: (!scan.levels.is_empty()).then(|| self.suspend_scan(scan)),
+        })
     }
 
     /// Gives `level` the items that the snapshot `snapshot_id` has from `start` to the end of its page.
@@ -153,7 +173,7 @@ impl Catalog {
 
     /// Describes `matches` as a listing does.
     pub(super) async fn describe_matches(&self, matches: Matches, timeout: Duration) -> DriveResult<SearchResult> {
-        let (Matches { logs, has_deleted, next_cursor }, namespace) = (matches, &self.namespace);
+        let (Matches { logs, has_deleted, next_cursor, omitted_volumes }, namespace) = (matches, &self.namespace);
         let read_entry = |(file_key, version): (FileKey, Version)| async move {
             DriveResult::Ok(match self.find_stored_entry(file_key, version) {
                 Some(entry) => (file_key, entry),
@@ -168,6 +188,6 @@ impl Catalog {
         for entry in namespace.describe_logs(listed, None, has_deleted, timeout).await? {
             entries.push(TreeEntry { path: parents[&entry.file_id.0].join(&entry.name)?, entry });
         }
-        Ok(SearchResult { entries, truncated: next_cursor.is_some(), next_cursor })
+        Ok(SearchResult { entries, truncated: next_cursor.is_some(), next_cursor, omitted_volumes })
     }
 }

@@ -1,7 +1,7 @@
 //! The totals of each directory with all below it.
 //!
 //! A change deletes the rows of its directory and of those above. So a directory that has a row is current, and so are
-//! all below it.
+//! all below it. A volume is the exception: the root directory's row names it, and a query adds its totals.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
@@ -13,6 +13,7 @@ use meshdrive_core::path::DrivePath;
 use serde::{Deserialize, Serialize};
 
 use super::Catalog;
+use super::scopes::OmittedHomes;
 
 /// Maps a directory to its [`Subtree`].
 pub(super) const SUBTREES: Table = Table(184);
@@ -76,10 +77,21 @@ impl Catalog {
         self.get_sealed(SUBTREES, &directory.0).unwrap_or_default()
     }
 
+    /// Like [`Self::get_subtree`], but the root directory has the totals of the volumes other than `omitted`.
+    pub(super) fn sum_subtree(&self, directory: DirectoryId, omitted: &OmittedHomes) -> Subtree {
+        let mut subtree = self.get_subtree(directory);
+        subtree.children.retain(|child| self.is_included(child.id, omitted));
+        for id in Vec::from_iter(subtree.children.iter().map(|child| child.id).filter(|id| id.is_volume_root())) {
+            subtree.add_subtree(&self.get_subtree(id), true);
+        }
+        subtree
+    }
+
     /// Returns `directory` and the directories above it.
     pub(super) fn list_ancestors(&self, directory: DirectoryId) -> BTreeSet<DirectoryId> {
         let mut ancestors = BTreeSet::new();
         self.add_ancestors(directory, &mut ancestors);
+        ancestors.extend(directory.get_volume_id().map(|_| DirectoryId::ROOT));
         ancestors
     }
 
@@ -96,17 +108,19 @@ impl Catalog {
         ancestors.into_iter().for_each(|directory| batch.delete(SUBTREES, directory.0));
     }
 
-    /// Computes the missing rows. The items must have whole transactions only, so that each directory has one parent.
-    pub(super) async fn complete_subtrees(&self) {
-        if self.get_database().get(SUBTREES, &DirectoryId::ROOT.0).is_some() {
+    /// Computes the missing rows at and below the root directory `top`. Their items must have whole transactions only, so
+    /// that each directory has one parent.
+    pub(super) async fn complete_subtrees(&self, top: DirectoryId) {
+        if self.get_database().get(SUBTREES, &top.0).is_some() {
             return;
         }
         // Each directory is on the stack with the index of its next child.
-        let mut stack = vec![(DirectoryId::ROOT, self.sum_items(DirectoryId::ROOT, None).await, 0)];
-        let mut open_directories = BTreeSet::from([DirectoryId::ROOT]);
+        let mut stack = vec![(top, self.sum_items(top, None).await, 0)];
+        let mut open_directories = BTreeSet::from([top]);
         while let Some((directory, subtree, index)) = stack.last_mut() {
             let (directory, mut batch) = (*directory, WriteBatch::default());
             match subtree.children.get(*index).map(|child| (child.id, child.is_current)) {
+                Some((id, _)) if id.is_volume_root() => *index += 1,
                 // Only a faulty writer can make a cycle.
                 Some((id, _)) if open_directories.contains(&id) => drop(subtree.children.remove(*index)),
                 Some((id, is_current)) => match self.get_sealed::<Subtree>(SUBTREES, &id.0) {

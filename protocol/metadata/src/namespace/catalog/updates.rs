@@ -9,9 +9,11 @@ use meshdrive_core::content::TreeRoot;
 use meshdrive_core::environment::{Table, WriteBatch};
 use meshdrive_core::ids::{FileKey, NameHash, Version};
 use meshdrive_core::interface::{DriveError, DriveResult};
+use meshdrive_core::volumes::Scope;
 
 use super::Catalog;
 use super::items::Item;
+use super::scopes::list_root_directories;
 use crate::gossip::ChangedLog;
 
 /// Has one row: the roster's purged versions, as far as their logs are queued.
@@ -23,18 +25,21 @@ const MAX_PASS_COUNT: usize = 16;
 const MAX_CONCURRENT_HISTORIES: usize = 64;
 
 impl Catalog {
-    /// Makes the tables equal to the published view at one instant during the call. The caller holds the tables' lock.
-    pub(super) async fn update_tables(&self, timeout: Duration) -> DriveResult<()> {
+    /// Makes the rows of `scope` equal to the published view at one instant during the call. The caller holds the
+    /// tables' lock.
+    pub(super) async fn update_tables(&self, scope: Scope, timeout: Duration) -> DriveResult<()> {
         self.snapshots.lock().drop_expired(self.namespace.environment.get_time());
         self.queue_purges();
         while !self.namespace.heads.is_initial_scan_complete() {
             self.namespace.heads.continue_initial_scan();
-            self.run_pass(timeout).await?;
+            self.run_pass(scope, timeout).await?;
         }
         for _ in 0..MAX_PASS_COUNT {
             // Any other log is unchanged since it was applied, so a pass of one cut has whole transactions only.
-            if self.run_pass(timeout).await? == 1 {
-                self.complete_subtrees().await;
+            if self.run_pass(scope, timeout).await? == 1 {
+                for top in list_root_directories(&self.namespace.roster.get_roster(), scope) {
+                    self.complete_subtrees(top).await;
+                }
                 return Ok(());
             }
         }
@@ -59,11 +64,11 @@ impl Catalog {
         self.get_database().write(batch);
     }
 
-    /// Applies the whole queue once, and returns the number of cuts. A log that fails stays queued, and delays no other.
-    async fn run_pass(&self, timeout: Duration) -> DriveResult<usize> {
+    /// Applies the queue of `scope` once, and returns the number of cuts. A log that fails stays queued, and delays no other.
+    async fn run_pass(&self, scope: Scope, timeout: Duration) -> DriveResult<usize> {
         let (mut after, mut result) = (None, Ok(0));
         loop {
-            let logs = self.namespace.metadata_reader.view.read_changed_logs(after.as_deref(), MAX_CUT_LENGTH);
+            let logs = self.namespace.metadata_reader.view.read_changed_logs(scope, after.as_deref(), MAX_CUT_LENGTH);
             let row_count = logs.iter().map(|log| log.queued.row_keys.len()).sum();
             after = logs.last().and_then(|log| log.queued.row_keys.last().cloned());
             let cut_result = self.apply_logs(&logs, timeout).await;

@@ -3,12 +3,13 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use meshdrive_core::ids::FileKey;
+use meshdrive_core::ids::{DirectoryId, FileKey};
 use meshdrive_core::interface::{FileKind, NamedUsage, TreeUsage, Usage};
 
 use super::Catalog;
 use super::items::Target;
 use super::requests::ShownVersions;
+use super::scopes::OmittedHomes;
 use super::subtrees::Subtree;
 use crate::namespace::reads::MAX_PAGE_LENGTH;
 
@@ -23,11 +24,12 @@ fn sort_usages(usages: BTreeMap<String, Usage>, keeps_empty: impl Fn(&str) -> bo
 }
 
 impl Catalog {
-    pub(super) async fn sum_usage(&self, root: Target, shown: &mut ShownVersions) -> TreeUsage {
+    pub(super) async fn sum_usage(&self, root: Target, omitted: &OmittedHomes, shown: &mut ShownVersions) -> TreeUsage {
         let (mut total, mut by_directory, mut current_logs) = (Subtree::default(), BTreeMap::new(), BTreeMap::new());
         let is_directory = root.item.as_ref().is_none_or(|item| item.kind == FileKind::Directory);
         for (index, &directory) in root.directories.iter().enumerate() {
-            let (subtree, is_current) = (self.get_subtree(directory), index == 0 && root.is_current && is_directory);
+            let (subtree, is_current) =
+                (self.sum_subtree(directory, omitted), index == 0 && root.is_current && is_directory);
             total.add_subtree(&subtree, is_current);
             for child in subtree.children {
                 let mut child_total = Subtree::default();
@@ -51,11 +53,15 @@ impl Catalog {
             *by_member.entry(name).or_default() += part;
             usage += part;
         }
+        let deleted_volumes =
+            self.get_subtree(DirectoryId::ROOT).children.into_iter().filter(|it| self.is_deleted_volume(it.id));
+        usage.directory_count -= deleted_volumes.filter(|_| root.path.is_root()).count() as u64;
         let mut directories = sort_usages(by_directory, |name| current_logs.contains_key(name));
         let truncated = directories.len() > MAX_PAGE_LENGTH;
         directories.truncate(MAX_PAGE_LENGTH);
         shown.add_versions(directories.iter().filter_map(|directory| current_logs.get(&directory.name)).copied());
         shown.add_versions(root.links);
-        TreeUsage { path: root.path, usage, members: sort_usages(by_member, |_| false), directories, truncated }
+        let (members, omitted_volumes) = (sort_usages(by_member, |_| false), self.list_volume_paths(omitted));
+        TreeUsage { path: root.path, usage, members, directories, truncated, omitted_volumes }
     }
 }

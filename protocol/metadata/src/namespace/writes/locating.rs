@@ -10,7 +10,7 @@ use meshdrive_core::path::DrivePath;
 use meshdrive_core::record::LogId;
 use meshdrive_core::roster::Role;
 
-use crate::namespace::confirmed_paths::{ConfirmedPath, build_moved_error};
+use crate::namespace::confirmed_paths::{ConfirmedPath, build_moved_error, build_resolution_timeout};
 use crate::namespace::errors::{build_conflict, build_not_found};
 use crate::namespace::moved_retries::PathStatus;
 use crate::namespace::resolution::{Directory, Location, split_path};
@@ -144,7 +144,7 @@ impl Namespace {
             }
             let now = self.environment.get_time();
             if now > *deadline.get_or_insert(now.saturating_add(options.timeout)) {
-                return Err(build_moved_error(path));
+                return Err(build_resolution_timeout(path));
             }
             creation = DirectoryCreation::InOrder;
         }
