@@ -31,9 +31,7 @@ pub struct DecodeError {
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
     // Measuring first costs less than growing the buffer, and leaves no spare capacity in the caches.
     let length = postcard::serialized_size(value).expect(LENGTHS_ARE_KNOWN);
-    let mut bytes = Vec::with_capacity(length);
-    postcard::to_extend(value, &mut bytes).expect(LENGTHS_ARE_KNOWN);
-    bytes
+    postcard::serialize_with_flavor(value, Vec::with_capacity(length)).expect(LENGTHS_ARE_KNOWN)
 }
 
 /// Decodes `bytes`, which must hold exactly one value.

@@ -207,6 +207,17 @@ fn streamed_save_survives_the_pause_of_any_server_at_two_sites() {
     assert_eq!(drive.cluster.checker.take_results().0, None);
 }
 
+#[test]
+fn streamed_save_does_not_wait_for_a_suspect() {
+    let (drive, body) = (FibreDrive::start(), generate_body(2, 4_400_000));
+    // The writer's site has a holder of every stripe.
+    drive.simulation.pause_peer(PeerId(SITE_COUNT));
+    drive.save_file("card/second", generate_body(3, 100));
+    drive.simulation.run_for(ROUND_TRIP * 10);
+    let save_time = drive.save_file("card/photo", body);
+    assert!(save_time < ROUND_TRIP * 5, "{save_time:?}");
+}
+
 /// Prints the table of journal/medium-files.md.
 #[test]
 #[ignore = "a measurement"]

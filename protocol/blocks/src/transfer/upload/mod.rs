@@ -34,7 +34,7 @@ use parking_lot::Mutex;
 use self::delivery::DeliveryLog;
 use self::receipts::ReceiptCollector;
 use self::schedule::Schedule;
-use self::stream::{MAX_EAGER_BYTES, UploadStream};
+use self::stream::UploadStream;
 pub use self::verification::RecentReceipts;
 use crate::transfer::BlockService;
 use crate::transfer::memory_budget::MemoryReservation;
@@ -58,6 +58,9 @@ const MAX_IMPAIRED_VOTER_BYTES: u64 = 1 << 20;
 
 /// On an uplink with spare capacity, this many bytes are sent again if that saves a round trip.
 const MAX_REPEATED_BYTES: usize = 256 << 10;
+
+/// The chunks of a longer body are spread evenly enough by chance.
+const MAX_BALANCED_BYTES: u64 = 32 << 20;
 
 /// What an inline upload of more than one message may need: its objects, their export and a copy for the LAN.
 const LONG_INLINE_MEMORY_BYTES: u64 = 12 << 20;
@@ -188,7 +191,7 @@ impl ObjectSink for Upload {
         let sites = topology.iterate_sites().filter(|(_, site)| site.is_well_connected());
         let width = sites.map(|(site, _)| topology.get_site_servers(Some(site)).len()).max().unwrap_or(0);
         let width = width.clamp(1, STRIPE_WIDTH) as u64;
-        let is_medium = |length| !is_inline_length(length, topology.roster.chunk_size) && length <= MAX_EAGER_BYTES;
+        let is_medium = |length| !is_inline_length(length, topology.roster.chunk_size) && length <= MAX_BALANCED_BYTES;
         if !self.options.length.is_some_and(is_medium) {
             return StripeSet::ALL;
         }

@@ -38,8 +38,8 @@ const OBJECT_OVERHEAD_BYTES: u64 = 16 << 10;
 
 /// A holder passes a message on only when it is complete. One of this length delays each hop by 2 ms at 1 Gbit/s.
 const MAX_WAN_FRAGMENT_BYTES: usize = 272 << 10;
-/// A longer upload is neither pushed nor split. Its reader gets it over the WAN nearly as fast as from its site's servers.
-pub const MAX_EAGER_BYTES: u64 = 64 << 20;
+/// A longer upload spends no bandwidth or CPU time to save hops. Its reader gets it over the WAN nearly as fast as from its site's servers.
+const MAX_EAGER_BYTES: u64 = 64 << 20;
 /// The commit begins when the unacknowledged bytes take the uplink at most this many round trips. The acknowledgements of
 /// a chain take two, and the acceptors' requests need one to reach the holders.
 const DEPARTURE_ROUND_TRIP_COUNT: u32 = 3;
@@ -80,7 +80,7 @@ pub struct UploadStream {
     pub id: UploadId,
     pub state: Mutex<StreamState>,
     is_striped: bool,
-    /// Whether the objects are pushed if they are striped, and whether the last ones are split.
+    /// Whether the objects travel in short fragments, are pushed if they are striped, and the last ones are split.
     is_eager: bool,
     attempt: UploadAttempt,
     /// Keeps the index pages on this peer, and each chunk until a holder has it.
@@ -110,7 +110,9 @@ impl UploadStream {
             placement = Placement::default();
         }
         let is_announced = is_long != Some(false);
-        let placement = complete_placement(block_service, options, placement, is_striped, &BTreeSet::new())?;
+        // A paused holder would stall the upload for longer than it takes.
+        let tolerance = if is_eager { Tolerance::Low } else { Tolerance::High };
+        let placement = complete_placement(block_service, options, placement, is_striped, &BTreeSet::new(), tolerance)?;
         let state = StreamState {
             receivers: placement.clone(),
             placement,
@@ -318,7 +320,7 @@ impl UploadStream {
         }
     }
 
-    /// Sends `object` along `chain` as the uplink's window admits it: whole within a building, and otherwise in fragments.
+    /// Sends `object` along `chain` as the uplink's window admits it: whole, unless the link is slow or the upload eager.
     async fn send_in_fragments(
         &self,
         chain: &[PeerId],
@@ -329,11 +331,11 @@ impl UploadStream {
         let (block_service, topology) = (&self.block_service, self.block_service.get_topology());
         let leaves_site = chain.iter().any(|&peer| !topology.is_local(peer));
         let _pending_bytes = leaves_site.then(|| block_service.add_pending_bytes(SizeClass::Long, object.len()));
-        let is_distant = block_service.get_wan_round_trip_time() >= Some(MIN_WAN_ROUND_TRIP_TIME);
-        let max_length = if is_distant { MAX_WAN_FRAGMENT_BYTES } else { usize::MAX };
+        let is_urgent = self.is_eager && block_service.get_wan_round_trip_time() >= Some(MIN_WAN_ROUND_TRIP_TIME);
+        let max_length = if is_urgent { MAX_WAN_FRAGMENT_BYTES } else { usize::MAX };
         let max_length = max_length.min(block_service.get_max_fragment_length());
         let count = if leaves_site { object.len().div_ceil(max_length) } else { 1 };
-        let push = (self.is_eager && self.is_striped && is_distant)
+        let push = (is_urgent && self.is_striped)
             .then(|| StreamPush { file_key: self.options.file_key, holders: chain.to_vec() });
         let id = (count > 1).then(|| block_service.environment.generate_u64());
         let fragments = object.chunks(object.len().div_ceil(count));
@@ -409,6 +411,7 @@ impl UploadStream {
                 placement,
                 self.is_striped,
                 &state.failed_servers,
+                Tolerance::High,
             );
             // With no server left, the next attempt may use those that failed earlier.
             let placement = result.inspect_err(|_| state.failed_servers.clear())?;
@@ -429,9 +432,10 @@ fn complete_placement(
     mut placement: Placement,
     is_striped: bool,
     excluded: &BTreeSet<PeerId>,
+    tolerance: Tolerance,
 ) -> Result<Placement, ContentError> {
     let topology = block_service.get_topology();
-    let get_health = |server| block_service.get_upload_health(server, Tolerance::High, None);
+    let get_health = |server| block_service.get_upload_health(server, tolerance, None);
     let planner = Planner::new(&topology, options.file_key, options.author.or(Some(topology.local_peer)), &get_health);
     planner.remove_ineligible(&mut placement);
     planner.fill_placement(&mut placement, REPLICA_COUNT, is_striped, excluded);
