@@ -1,7 +1,7 @@
 #!/bin/bash
 # Times cold reads on the mount: `ls -l`, `cp -r` against `get -r`, and point samples of a cloud-optimized GeoTIFF.
 # Usage: benchmarks/mount-reads.sh [BINARY [TESTBED [FILE_COUNT [SCENARIO_OPTION...]]]]
-# Without options there is no WAN. With `--profile field --sites 2`, the readers are behind Starlink.
+# Without options there is no WAN. With `--profile field --sites 8 --servers 16`, both readers are behind Starlink.
 set -euo pipefail
 
 binary=$(realpath "${1:-target/release/meshdrive}")
@@ -10,8 +10,8 @@ file_count=${3:-20000}
 
 if [ -z "${HAS_FLEET:-}" ]; then
     options=("${@:4}")
-    [ $# -gt 3 ] || options=(--sites 2)
-    HAS_FLEET=1 exec "$testbed" scenario --binary "$binary" --servers 6 --laptops 4 "${options[@]}" \
+    [ $# -gt 3 ] || options=(--sites 3 --servers 6)
+    HAS_FLEET=1 exec "$testbed" scenario --binary "$binary" --laptops 7 "${options[@]}" \
         run "$0" "$binary" "$testbed" "$file_count"
 fi
 
@@ -54,15 +54,15 @@ with open("points", "w") as file:
 END
 gdal_translate -q -of COG -co COMPRESS=NONE raster.bin source/raster.tif
 "$binary" --peer laptop-0 put --recursive source site > /dev/null
-"$binary" --peer laptop-3 --json mount drive > mount.log &
+"$binary" --peer laptop-6 --json mount drive > mount.log &
 until [ -s mount.log ] && [ -e drive/site/raster.tif ]; do kill -0 $!; sleep 0.1; done
 
-measure_command "first ls -l" laptop-3 ls -l drive/site/flat
-measure_command "second ls -l" laptop-3 ls -l drive/site/flat
-measure_command "get -r" laptop-1 "$binary" --peer laptop-1 get --recursive site/fetched fetched
-measure_command "cp -r" laptop-3 cp -r drive/site/copied copied
-measure_command "20 samples, 512 KiB tiles" laptop-3 sh -c 'gdallocationinfo -valonly drive/site/raster.tif < points > values'
-measure_command "cp within the drive" laptop-3 cp drive/site/raster.tif drive/site/copy.tif
+measure_command "first ls -l" laptop-6 ls -l drive/site/flat
+measure_command "second ls -l" laptop-6 ls -l drive/site/flat
+measure_command "get -r" laptop-4 "$binary" --peer laptop-4 get --recursive site/fetched fetched
+measure_command "cp -r" laptop-6 cp -r drive/site/copied copied
+measure_command "20 samples, 512 KiB tiles" laptop-6 sh -c 'gdallocationinfo -valonly drive/site/raster.tif < points > values'
+measure_command "cp within the drive" laptop-6 cp drive/site/raster.tif drive/site/copy.tif
 gdallocationinfo -valonly source/raster.tif < points | cmp - values
 cmp source/raster.tif drive/site/copy.tif
 diff -r source/fetched fetched

@@ -12,3 +12,6 @@ A File Geodatabase that QGIS has loaded holds its lease, and GDAL reports the co
 **Tests.** `stale_commit_of_a_kml_layer_leaves_a_conflict_copy`. `mount_kml_commit_under_lease_is_lost.py` and `mount_geodatabase_viewer_blocks_colleague.py` are expected to fail.
 
 [Later](mount-last-close.md), the `open` was accepted without a lease.
+
+**The File Geodatabase, traced.** Also for an update, GDAL 3.6 opens the catalog read-only, and a layer's table for writing only when the layer is first used. So the mount cannot fail the opening of the dataset.
+Accepting the table's `open` without a lease would give the right count, but a commit would then meet its refusal in buffered writes, after changing other files. That was not tried.

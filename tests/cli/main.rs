@@ -22,6 +22,7 @@ mod mount_rules;
 mod mount_shapefiles;
 mod mount_stale_saves;
 mod mount_transfers;
+mod mount_volumes;
 mod mounted_user;
 mod saving;
 mod setup;

@@ -4,12 +4,12 @@ use std::fs::{self, File};
 use std::io::Write;
 use std::os::unix::fs::FileExt;
 
-use anyhow::Result;
-use meshdrive_testbed::Peer;
+use anyhow::{Result, ensure};
 use meshdrive_testbed::client::sum_metric;
+use meshdrive_testbed::{Peer, retry_until_ok};
 
 use crate::mounted_user::launch_mounted_drive;
-use crate::user::assert_contains;
+use crate::user::{WAIT_TIMEOUT, assert_contains};
 
 const MIB: u64 = 1 << 20;
 
@@ -111,5 +111,51 @@ async fn copy_counts_as_a_read_of_its_source() -> Result<()> {
     ben.run_script("head -c 2M /dev/urandom | meshdrive put -f - plan").await?;
     ana.run_script("meshdrive ls --consistency latest plan").await?;
     assert_contains(&ana.run_failing_script("cp drive/backup drive/plan", 1).await?, &["Stale file handle"]);
+    Ok(())
+}
+
+/// Saves 3 directories with 6 files of 1/16 MiB each.
+const PUT_TREE: &str = "for day in 1 2 3; do mkdir -p job/$day; for name in a b c d e f; do
+    head -c 64K /dev/urandom > job/$day/$name; done; done; meshdrive put -r job";
+
+async fn wait_for_files(peer: &Peer, file_count: u32) -> Result<()> {
+    retry_until_ok(WAIT_TIMEOUT, async || {
+        let [_, received] = measure_traffic(peer).await?;
+        ensure!(received * 16.0 >= f64::from(file_count), "the peer has received {received} MiB");
+        Ok(())
+    })
+    .await
+}
+
+#[tokio::test]
+#[ignore = "needs FUSE"]
+async fn reader_of_a_tree_gets_the_files_of_its_next_directory_ahead() -> Result<()> {
+    let (fleet, ana, ben) = launch_mounted_drive().await?;
+    ben.run_script(PUT_TREE).await?;
+    ana.run_script("meshdrive ls -r --consistency latest job").await?;
+    let script = r#"cd drive/job; perl -e '@days = <*>; @names = <1/*>; for (@names[0..2]) { open F, $_; () = <F> }'"#;
+    ana.run_script(script).await?;
+    // 3 files that were read allow 9 more.
+    wait_for_files(&fleet.peers[4], 12).await?;
+    ana.run_script("cp -r drive/job .").await?;
+    ben.run_script(&format!("diff -r job {}", ana.get_path("job").display())).await?;
+    assert!(measure_traffic(&fleet.peers[4]).await?[1] * 16.0 < 19.0);
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs FUSE"]
+async fn prefetched_file_is_neither_stale_nor_counted_as_read() -> Result<()> {
+    let (fleet, ana, ben) = launch_mounted_drive().await?;
+    ben.run_script(PUT_TREE).await?;
+    ana.run_script("meshdrive ls -r --consistency latest job; ls drive/job/1; cat drive/job/1/[abc] > bytes").await?;
+    wait_for_files(&fleet.peers[4], 6).await?;
+    ben.run_script("for name in d e f; do echo ben | meshdrive put -f - job/1/$name; done").await?;
+    assert_eq!(ana.run_script("meshdrive ls --consistency latest job/1 > names; cat drive/job/1/d").await?, "ben\n");
+    // After a read of the first version, the mount would refuse its save, and WebDAV would leave a conflict copy.
+    let (token, address) = (fleet.peers[4].read_token()?, &fleet.peers[4].spec.listen);
+    ana.run_script(&format!("echo ana > drive/job/1/e; curl -fsu ana:{token} -T names http://{address}/dav/job/1/f"))
+        .await?;
+    assert_eq!(ana.run_script("meshdrive conflicts --consistency latest job").await?, "");
     Ok(())
 }

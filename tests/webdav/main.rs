@@ -12,3 +12,4 @@ mod replacements;
 mod resources;
 mod saves;
 mod shapefiles;
+mod volumes;

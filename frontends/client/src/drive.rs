@@ -65,6 +65,11 @@ impl Drive for HttpDrive {
         contents.ok_or_else(|| create_lost_reply_error(self, false, "the reply to a bulk read is malformed"))
     }
 
+    async fn prefetch_files(&self, files: &[FileRead], timeout: Duration) -> DriveResult<()> {
+        let call = Call::new(self, Method::POST, BULK_READ_ROUTE).with_json(&files).with_timeout(timeout);
+        call.receive_json::<EmptyReply>().await.map(drop)
+    }
+
     async fn write_file(
         &self,
         path: &DrivePath,

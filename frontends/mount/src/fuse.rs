@@ -482,7 +482,7 @@ impl AsyncFilesystem for FuseAdapter {
 
     async fn readdirplus(
         &self,
-        _: &Context,
+        context: &Context,
         number: INodeNo,
         handle: FileHandle,
         offset: u64,
@@ -491,7 +491,7 @@ impl AsyncFilesystem for FuseAdapter {
         let _call = self.0.kernel_entries.begin_directory_call();
         let directory = self.0.get_inode(number)?;
         let add_entry = |entry: ListedEntry| self.add_listed_entry(&mut builder, &directory, &entry);
-        self.0.read_directory(&directory, handle, offset, add_entry).await?;
+        self.0.read_directory(context.pid(), &directory, handle, offset, add_entry).await?;
         Ok(builder.build())
     }
 

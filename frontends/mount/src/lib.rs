@@ -21,6 +21,7 @@ mod listed_versions;
 mod locks;
 mod metadata_cache;
 mod peer_view;
+mod prefetch;
 mod processes;
 mod recent_drafts;
 #[cfg(test)]

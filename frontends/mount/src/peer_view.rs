@@ -28,7 +28,7 @@ const EXCLUSION_PROBLEM_CODES: [&str; 2] = ["removed", "enrolment_undone"];
 const MAX_MIN_VERSION_COUNT: usize = 262_144;
 
 /// The part of a peer's status that says whether it can save.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Health {
     pub is_ready: bool,
     pub problems: Vec<Problem>,
@@ -146,6 +146,18 @@ impl PeerView {
                 Err(_) => is_overdue = self.is_unresponsive(),
             }
         }
+    }
+
+    /// Returns the peer's health, and records it.
+    pub async fn update_health(&self) -> DriveResult<Health> {
+        let health = self.control.get_health().await?;
+        *self.last_health.lock() = health.clone();
+        Ok(health)
+    }
+
+    /// Returns whether the last status has shown `path` in an available home. Another one would wait for other sites.
+    pub fn was_in_available_home(&self, path: &DrivePath) -> bool {
+        self.last_health.lock().find_home(path).is_some_and(|home| home.available)
     }
 
     /// Records `health`, and returns for how long the peer has been offline at `path`.

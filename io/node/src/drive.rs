@@ -32,6 +32,10 @@ impl Drive for Node {
         self.services.read_files(files, timeout).await
     }
 
+    async fn prefetch_files(&self, files: &[FileRead], timeout: Duration) -> DriveResult<()> {
+        self.services.prefetch_files(files, timeout).await
+    }
+
     async fn write_file(
         &self,
         path: &DrivePath,

@@ -58,6 +58,10 @@ impl Drive for Services {
         self.finish_reply(self.read_small_files(files, timeout).await).await
     }
 
+    async fn prefetch_files(&self, files: &[FileRead], timeout: Duration) -> DriveResult<()> {
+        self.cache_files(files, timeout).await
+    }
+
     async fn write_file(
         &self,
         path: &DrivePath,

@@ -3,7 +3,8 @@
 use bytes::Bytes;
 use meshdrive_core::interface::{FileContent, VersionInfo};
 
-/// The route of [`meshdrive_core::interface::Drive::read_files`]. Its `GET` has the files as a JSON body.
+/// The route of [`meshdrive_core::interface::Drive::read_files`]. Its `GET` has the files as a JSON body. A `POST` only
+/// prefetches them.
 pub const BULK_READ_ROUTE: &str = "/internal/contents";
 
 /// Returns the frames of the reply.

@@ -1,7 +1,7 @@
 /** Creating, renaming, moving, deleting and restoring entries. */
 
 /** @import { TreeEntry, TreeReport, VersionInfo } from "#schemas" */
-import { buildUrl, callApi, createWriteHeaders, hasCode, isOutage } from "#scripts/api.js";
+import { ApiError, buildUrl, callApi, createWriteHeaders, hasCode, isOutage } from "#scripts/api.js";
 import { describeError, formatCount, formatTime } from "#scripts/format.js";
 import { askQuestion, showMessage } from "#scripts/messages.js";
 import { SHAPEFILE_EXTENSIONS, foldPath, getParent, getShapefileStem, joinPath, validateName } from "#scripts/paths.js";
@@ -144,17 +144,36 @@ export async function createDirectory(parent) {
 }
 
 /**
+ * Sends a move to `url`. One that enters or leaves a volume is repeated as copies and deletions.
+ *
+ * @param {string} url
+ * @param {TreeEntry} entry
+ * @param {string} to
+ * @returns {Promise<number | null>} The number of moved entries, or null if `url` has found nothing to move.
+ */
+async function sendMove(url, { path, etag }, to) {
+  const body = JSON.stringify({ from: path, to, from_etag: etag });
+  try {
+    const reply = await callApi("POST", url, { headers: createWriteHeaders(), body });
+    return reply === null ? null : [reply].flat().length;
+  } catch (error) {
+    if (!(error instanceof ApiError && error.problem.crosses_volumes)) {
+      throw error;
+    }
+    showMessage("muted", `Moving ${path} to another volume. Keep this page open…`);
+    return callApi("POST", "/web/volume-moves", { body });
+  }
+}
+
+/**
  * @param {TreeEntry} entry
  * @param {string} to
  */
-async function moveEntry({ path, etag }, to) {
+async function moveEntry(entry, to) {
   try {
-    await callApi("POST", "/v1/moves", {
-      headers: createWriteHeaders(),
-      body: JSON.stringify({ from: path, to, from_etag: etag }),
-    });
+    await sendMove("/v1/moves", entry, to);
   } catch (error) {
-    throw etag && hasCode(error, "precondition_required") ? new Error(`${to} exists`) : error;
+    throw entry.etag && hasCode(error, "precondition_required") ? new Error(`${to} exists`) : error;
   }
 }
 
@@ -177,12 +196,7 @@ export function moveEntries(entries, directory) {
     movedEntries,
     "Moved",
     (entry) => moveEntry(entry, joinPath(directory, entry.name)),
-    async ([{ path, name, etag }]) => {
-      const body = JSON.stringify({ from: path, to: joinPath(directory, name), from_etag: etag });
-      /** @type {VersionInfo[] | null} */
-      const parts = await callApi("POST", "/web/shapefile-moves", { headers: createWriteHeaders(), body });
-      return parts && parts.length;
-    },
+    ([part]) => sendMove("/web/shapefile-moves", part, joinPath(directory, part.name)),
   );
 }
 

@@ -96,6 +96,19 @@ test("entries are renamed, moved, deleted and brought back", async () => {
   assert.deepEqual(listLatest("job/target"), expected);
 });
 
+test("files, a shapefile and a tree are moved into a volume", async () => {
+  const names = ["a.csv", "b.dbf", "b.shp", "raw/day/c.las"];
+  createFiles(...names.map((name) => `leaving/${name}`));
+  await startCommand("--peer", "perth-1", "volume", "create", "archive");
+  await openDirectory("leaving");
+  await applyToEntries("Move", "a.csv", "b.shp", "raw");
+  await openDirectory("archive");
+  await clickButton("Move 3 items here");
+  await waitForText("Moved 4 items.");
+  assert.deepEqual(listLatest("archive"), ["a.csv", "b.dbf", "b.shp", "raw/", "raw/day/", "raw/day/c.las"]);
+  assert.deepEqual(listLatest("leaving"), []);
+});
+
 test("the parts of a shapefile are moved only if all of them can be", async () => {
   const names = ["a.dbf", "a.shp", "b.dbf", "b.shp", "c.dbf", "c.shp"];
   createFiles(...names.map((name) => `maps/${name}`), "maps/target/b.dbf");

@@ -132,7 +132,7 @@ impl<'a> SystemCall<'a> {
     async fn list_directory(&self, directory: Arc<Inode>) -> Result<Vec<String>> {
         let (handle, mut names) = (self.volume.open_directory(self.thread_id, directory.clone()).await?, Vec::new());
         // The first request gets `.` and `..`.
-        let listing = self.volume.read_directory(&directory, handle, 2, |entry| {
+        let listing = self.volume.read_directory(self.thread_id, &directory, handle, 2, |entry| {
             names.push(entry.name.to_owned());
             true
         });

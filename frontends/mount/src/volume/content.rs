@@ -46,8 +46,14 @@ impl Volume {
         }
         self.record_read(file).await;
         let result = self.read_content(&file.inode, range.clone()).await;
-        if result.is_ok() {
+        if let Ok(bytes) = &result {
             self.record_read_range(file, range);
+            let earlier_bytes = file.read_bytes.fetch_add(bytes.len() as u64, Ordering::Relaxed);
+            if let Some(version) = file.inode.get_saved_version()
+                && (earlier_bytes + 1..=earlier_bytes + bytes.len() as u64).contains(&version.size)
+            {
+                self.prefetcher.record_read(file.opener.process.process_id, &version);
+            }
         }
         if let Some(database) = file.inode.get_database().filter(|_| result.is_err())
             && let Some(writer) = file.inode.writer.write().await.as_mut()

@@ -68,6 +68,7 @@ impl Volume {
     /// Passes entries from `offset` to `add_entry` until it returns false. It gets none at the end of the directory.
     pub async fn read_directory(
         &self,
+        thread_id: u32,
         directory: &Arc<Inode>,
         handle: FileHandle,
         offset: u64,
@@ -83,6 +84,7 @@ impl Volume {
             *listing = DirectoryListing { local_entries, page_offset, ..DirectoryListing::default() };
             let cached_listing = self.get_cached_listing(directory);
             if let Some((id, entries)) = cached_listing {
+                self.prefetcher.record_listing(thread_id, directory.get_path(), &entries);
                 listing.id = id;
                 listing.set_page(entries);
             } else {
@@ -110,7 +112,10 @@ impl Volume {
             entries.extend(page);
             if has_next {
                 listing.entries = (entries.len() < MAX_LISTED_ENTRIES).then_some(entries);
-            } else if entries.len() + self.inodes.lock().get_inode_count() >= MIN_CACHED_NAME_COUNT {
+                continue;
+            }
+            self.prefetcher.record_listing(thread_id, path.clone(), &entries);
+            if entries.len() + self.inodes.lock().get_inode_count() >= MIN_CACHED_NAME_COUNT {
                 self.metadata_cache.lock().complete_listing((directory.number, &path), listing.id, entries);
             }
         }

@@ -72,6 +72,7 @@ use crate::listed_versions::ListedVersions;
 use crate::locks::LockTable;
 use crate::metadata_cache::MetadataCache;
 use crate::peer_view::{PeerControl, PeerView};
+use crate::prefetch::Prefetcher;
 use crate::processes::{Caller, ProcessTable};
 use crate::recent_drafts::RecentDrafts;
 
@@ -92,6 +93,7 @@ pub struct OpenFile {
     /// Whether its reads must bypass the kernel's cache.
     pub is_direct: bool,
     pub has_been_read: AtomicBool,
+    read_bytes: AtomicU64,
     /// Whether the user has read only a part of its version.
     is_counting_reads: AtomicBool,
     /// The process ID that the kernel had allocated last when the file was opened for writing.
@@ -115,6 +117,7 @@ impl OpenFile {
             is_layer: false,
             is_direct: false,
             has_been_read: false.into(),
+            read_bytes: AtomicU64::default(),
             is_counting_reads: false.into(),
             last_process_id: None,
             writing_processes: Mutex::default(),
@@ -170,6 +173,7 @@ pub struct Volume {
     lease_records: Arc<LeaseRecords>,
     pub locks: LockTable,
     blocks: BlockCache,
+    prefetcher: Prefetcher,
     recent_drafts: RecentDrafts,
     pub inodes: Mutex<InodeTable>,
     history: CallerHistory,
@@ -220,6 +224,7 @@ impl Volume {
             deferred_saves: TaskTracker::new(),
             locks: LockTable::default(),
             blocks: BlockCache::new(drive.clone(), timeout),
+            prefetcher: Prefetcher::new(drive.clone(), timeout),
             inodes: Mutex::new(InodeTable::new(create_metadata(FileKind::Directory, 0o755), kernel_entries.clone())),
             metadata_cache: Mutex::new(MetadataCache::new()),
             kernel_entries,

@@ -140,9 +140,14 @@ impl Volume {
             Ok(_) | Err(DriveError::NotFound { .. } | DriveError::PathConflict(_)) => {}
             Err(error) => return Err(error),
         }
+        if self.peer_view.was_in_available_home(&path) {
+            let peer_view = Arc::clone(&self.peer_view);
+            tokio::spawn(async move { peer_view.update_health().await });
+            return Ok(());
+        }
         let wait_until_ready = async {
             loop {
-                if let Ok(health) = self.peer_view.control.get_health().await {
+                if let Ok(health) = self.peer_view.update_health().await {
                     match health.problems.iter().find(|problem| problem.code == "no_space") {
                         Some(problem) => return Err(DriveError::NoSpace(problem.detail.clone())),
                         None if health.is_ready_at(&path) => return Ok(()),

@@ -54,6 +54,11 @@ pub trait Drive: Send + Sync {
     /// then fetches it, or reports the cause.
     async fn read_files(&self, files: &[FileRead], timeout: Duration) -> DriveResult<Vec<Option<FileContent>>>;
 
+    /// Tries to bring the content of up to [`crate::interface::MAX_BULK_READ_FILES`] versions into the peer's cache.
+    ///
+    /// It is no read: the client gets nothing, and the peer records no possession. It ignores the files that it cannot fetch.
+    async fn prefetch_files(&self, files: &[FileRead], timeout: Duration) -> DriveResult<()>;
+
     /// Saves a new version of the file at `path`, and creates missing parent directories.
     async fn write_file(
         &self,

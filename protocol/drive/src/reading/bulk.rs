@@ -9,12 +9,14 @@ use bytes::Bytes;
 use futures::TryStreamExt;
 use futures::future::join_all;
 use meshdrive_blocks::transfer::{MemoryReservation, SmallFile};
+use meshdrive_core::environment::Priority;
 use meshdrive_core::interface::{
     Consistency, DriveError, DriveResult, FileContent, FileRead, MAX_BULK_FILE_BYTES, MAX_BULK_READ_BYTES,
     MAX_BULK_READ_FILES, ReadOptions, VersionInfo,
 };
 use meshdrive_metadata::namespace::FileVersion;
 
+use super::OpenContent;
 use crate::Services;
 
 /// A version whose content is on this peer, unless it has been evicted since.
@@ -69,6 +71,10 @@ impl Services {
     }
 
     async fn select_small_file(&self, file: &FileRead, timeout: Duration) -> Option<FetchedFile> {
+        self.select_file(file, timeout).await.filter(|file| file.info.size <= MAX_BULK_FILE_BYTES)
+    }
+
+    async fn select_file(&self, file: &FileRead, timeout: Duration) -> Option<FetchedFile> {
         let (options, (parent, _)) = (create_options(file, timeout), file.path.split_last()?);
         // A listing has usually shown the version, so a laptop need not ask its servers for the head.
         let returned = options.file_key.and_then(|file_key| {
@@ -86,7 +92,22 @@ impl Services {
             }
         };
         let is_selected = version.is_file() && info.etag == file.etag && !info.expired;
-        (is_selected && info.size <= MAX_BULK_FILE_BYTES).then_some(FetchedFile { version, info })
+        is_selected.then_some(FetchedFile { version, info })
+    }
+
+    /// See [`meshdrive_core::interface::Drive::prefetch_files`].
+    pub(crate) async fn cache_files(&self, files: &[FileRead], timeout: Duration) -> DriveResult<()> {
+        let fetched = self.fetch_files(files, timeout).await?;
+        let fetch_file = async |file| {
+            let FetchedFile { version, info } = self.select_file(file, timeout).await?;
+            let content = OpenContent::open(&self.block_service, &version, Priority::Interactive, timeout)?;
+            content.fetch_range(0..info.size, drop).await.ok()
+        };
+        let other_files = files.iter().zip(&fetched).filter(|(_, fetched)| fetched.is_none());
+        join_all(Vec::from_iter(other_files.map(|(file, _)| fetch_file(file)))).await;
+        // Otherwise the read of the next file would wait for this.
+        self.block_service.sync_laptop_cache().await;
+        Ok(())
     }
 
     /// See [`meshdrive_core::interface::Drive::read_files`].

@@ -34,7 +34,9 @@ pub use self::reads::{Delivery, respond_with_content};
 use crate::api::Backend;
 use crate::api::error::{ApiError, respond_with_problem};
 use crate::api::possessions::find_possession;
-use crate::api::web::{BatchRunner, compare_upload, move_shapefile, restore_shapefile, run_batch};
+use crate::api::web::{
+    BatchRunner, compare_upload, move_between_volumes, move_shapefile, restore_shapefile, run_batch,
+};
 
 pub(crate) fn list_routes() -> Vec<UtoipaMethodRouter<Backend>> {
     vec![
@@ -108,11 +110,12 @@ pub fn create_router(backend: Backend) -> Router {
     let api = router.route_layer(map_request(parameter_names::check_parameter_names));
     let batch_runner = BatchRunner::new(api.clone().with_state(backend.clone()));
     api.route("/web/batches", post(run_batch).with_state(batch_runner))
-        .route(BULK_READ_ROUTE, get(crate::api::bulk_reads::read_files))
+        .route(BULK_READ_ROUTE, get(crate::api::bulk_reads::read_files).post(crate::api::bulk_reads::prefetch_files))
         .route(POSSESSION_ROUTE, get(find_possession))
         .route("/web/comparisons/{*path}", post(compare_upload))
         .route("/web/shapefile-moves", post(move_shapefile))
         .route("/web/shapefile-restores/{*path}", post(restore_shapefile))
+        .route("/web/volume-moves", post(move_between_volumes))
         .fallback(reject_route)
         .method_not_allowed_fallback(reject_method)
         .with_state(backend)

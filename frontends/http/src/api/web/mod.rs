@@ -7,6 +7,7 @@ mod forwarding;
 mod page;
 mod shapefile_moves;
 mod shapefile_restores;
+mod volume_moves;
 
 pub use batches::{BatchRunner, run_batch};
 pub use comparisons::compare_upload;
@@ -15,3 +16,4 @@ pub use forwarding::forward_tree_changes;
 pub use page::render_page;
 pub use shapefile_moves::move_shapefile;
 pub use shapefile_restores::restore_shapefile;
+pub use volume_moves::move_between_volumes;

@@ -2,13 +2,26 @@
 
 use axum::Json;
 use axum::extract::State;
+use meshdrive_client::ignore_absence;
 use meshdrive_client::shapefile::ShapefileMove;
-use meshdrive_core::interface::{Consistency, DriveError, MoveRequest, ReadOptions, VersionInfo, WriteOptions};
+use meshdrive_core::interface::{
+    Consistency, Drive, DriveError, DriveResult, MoveRequest, ReadOptions, VersionInfo, WriteOptions,
+};
 use meshdrive_core::path::DrivePath;
 
 use crate::api::Backend;
 use crate::api::error::ApiResult;
 use crate::api::extract::{JsonBody, Parsed};
+
+pub(super) async fn plan_shapefile_move(
+    drive: &dyn Drive,
+    source: &VersionInfo,
+    destination: &DrivePath,
+    options: ReadOptions,
+) -> DriveResult<Option<ShapefileMove>> {
+    let find_entry = |path: DrivePath| async move { ignore_absence(drive.get_info(&path, options).await) };
+    ShapefileMove::plan(source, destination, find_entry).await
+}
 
 /// Moves the part `from` with the other parts. Returns null, and saves nothing, if it has none.
 pub async fn move_shapefile(
@@ -21,13 +34,7 @@ pub async fn move_shapefile(
         ReadOptions { consistency: Consistency::Latest, timeout: options.timeout, ..ReadOptions::default() };
     let mut source = drive.get_info(&request.from, read_options).await?;
     source.etag = request.from_etag.unwrap_or(source.etag);
-    let find_entry = |path: DrivePath| async move {
-        match drive.get_info(&path, read_options).await {
-            Err(DriveError::NotFound { .. }) => Ok(None),
-            result => result.map(Some),
-        }
-    };
-    let Some(shapefile_move) = ShapefileMove::plan(&source, &request.to, find_entry).await? else {
+    let Some(shapefile_move) = plan_shapefile_move(drive, &source, &request.to, read_options).await? else {
         return Ok(Json(None));
     };
     if let Some(path) = &shapefile_move.existing_path {

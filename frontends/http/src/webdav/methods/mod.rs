@@ -8,3 +8,4 @@ mod replacement;
 mod shapefile_moves;
 mod transfers;
 mod trees;
+mod volume_moves;

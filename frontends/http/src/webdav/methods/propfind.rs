@@ -6,9 +6,10 @@ use axum::http::StatusCode;
 use axum::response::Response;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use meshdrive_client::DirectoryPager;
+use meshdrive_core::ids::DirectoryId;
 use meshdrive_core::interface::{
-    Body, DEFAULT_TIMEOUT, DirectoryEntry, DirectoryPage, Drive, DriveError, DriveResult, FileKind, PageRequest,
-    ReadOptions, VersionInfo,
+    Body, Consistency, DEFAULT_TIMEOUT, DirectoryEntry, DirectoryPage, Drive, DriveError, DriveResult, FileKind,
+    PageRequest, ReadOptions, VersionInfo,
 };
 use meshdrive_core::path::DrivePath;
 
@@ -156,7 +157,18 @@ async fn list_page(
     options: ReadOptions,
 ) -> DriveResult<DirectoryPage> {
     let lacks_size = |entry: &DirectoryEntry| entry.kind == FileKind::File && entry.size.is_none();
-    let mut page = drive.list_directory(path, request.clone(), options).await?;
+    let mut page = match drive.list_directory(path, request.clone(), options).await {
+        // A client at a site without its uplink reaches that site's home through the root directory.
+        Err(error @ DriveError::CatchingUp(_)) if path.is_root() => {
+            let is_volume = |entry: &DirectoryEntry| {
+                entry.directory_id.as_ref().and_then(|id| id.parse().ok()).is_some_and(DirectoryId::is_volume_root)
+            };
+            let options = ReadOptions { consistency: Consistency::Offline, ..options };
+            let page = drive.list_directory(path, request.clone(), options).await.ok();
+            page.filter(|page| request.cursor.is_some() || page.entries.iter().any(is_volume)).ok_or(error)?
+        }
+        result => result?,
+    };
     if page.entries.iter().any(lacks_size) {
         let pinned_page = drive.list_directory(path, request, ReadOptions { prefer_pinned: true, ..options }).await?;
         for entry in page.entries.iter_mut().filter(|entry| lacks_size(entry)) {

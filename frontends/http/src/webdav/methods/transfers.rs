@@ -63,6 +63,10 @@ impl WebDav {
     async fn move_entry(&self, request: &DavRequest) -> DavResult<Response> {
         let Transfer { source, mut destination, replaced_members } = self.prepare_transfer(request, true).await?;
         let success_status = destination.get_write_status();
+        if self.is_in_other_volume(&source, &destination.path).await? {
+            self.move_to_other_volume(request, &source, &destination).await?;
+            return Ok(success_status.into_response());
+        }
         if self.move_shapefile(request, &source, &destination.path).await? {
             return Ok(success_status.into_response());
         }
