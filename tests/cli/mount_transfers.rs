@@ -104,6 +104,24 @@ async fn copy_is_a_draft_like_any_other_until_it_is_saved() -> Result<()> {
 
 #[tokio::test]
 #[ignore = "needs FUSE"]
+async fn copy_is_saved_after_the_directory_of_its_source_was_moved() -> Result<()> {
+    let (_fleet, ana, ben) = launch_mounted_drive().await?;
+    ana.run_script("head -c 3M /dev/urandom > scan; mkdir drive/job; cp scan drive/job").await?;
+    let mut files = Vec::new();
+    for (path, suffix) in [("drive/same", &b""[..]), ("drive/longer", b"end")] {
+        let mut file = File::create_new(ana.get_path(path))?;
+        std::io::copy(&mut File::open(ana.get_path("drive/job/scan"))?, &mut file)?;
+        file.write_all(suffix)?;
+        files.push(file);
+    }
+    ben.run_script("meshdrive mv job done").await?;
+    ana.run_script("meshdrive ls --consistency latest").await?;
+    files.iter().try_for_each(File::sync_all)?;
+    ana.run_script("meshdrive cat same | cmp scan; printf end >> scan; meshdrive cat longer | cmp scan").await.map(drop)
+}
+
+#[tokio::test]
+#[ignore = "needs FUSE"]
 async fn copy_counts_as_a_read_of_its_source() -> Result<()> {
     let (_fleet, ana, ben) = launch_mounted_drive().await?;
     ben.run_script("head -c 1M /dev/urandom | meshdrive put - plan").await?;

@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering;
 use bytes::Bytes;
 use fuser::Errno;
 use futures::{StreamExt, TryStreamExt, stream};
-use meshdrive_core::interface::{Body, DriveError, VersionInfo, WriteMode};
+use meshdrive_core::interface::{Body, DriveError, ReadOptions, VersionInfo, WriteMode};
 
 use super::saving::NewContent;
 use super::{OpenFile, Volume};
@@ -136,7 +136,8 @@ impl Volume {
 
     /// Streams all of `content`. The parts that only a saved version has are fetched from the peer.
     pub(super) fn create_whole_body(&self, NewContent { draft, saved }: NewContent) -> Body {
-        let saved = draft.as_ref().and_then(Draft::get_origin).cloned().or(saved);
+        let origin = draft.as_ref().and_then(Draft::get_origin).cloned();
+        let (has_origin, saved) = (origin.is_some(), origin.or(saved));
         let size = draft.as_ref().map(Draft::get_size).or(saved.as_ref().map(|saved| saved.size)).unwrap_or(0);
         let (drive, timeout) = (self.drive.clone(), self.timeout);
         let blocks = stream::iter(split_into_blocks(std::iter::once(0..size))).then(move |block| {
@@ -149,7 +150,19 @@ impl Volume {
                 };
                 if let (Some(first), Some(last)) = (missing_ranges.first(), missing_ranges.last()) {
                     let saved = saved.as_deref().ok_or(DriveError::StaleVersion(None))?;
-                    let frames = drive.read_version(saved, first.start..last.end, timeout).await?;
+                    let frames = match drive.read_version(saved, first.start..last.end, timeout).await {
+                        // The save follows only the moves of its own directory.
+                        Err(DriveError::NotFound { .. }) if has_origin => {
+                            let (version, file_key) = (Some(saved.version), Some(saved.file_id.0));
+                            let options = ReadOptions { version, file_key, timeout, ..ReadOptions::default() };
+                            let reader = drive.open_file(&saved.path, options).await?;
+                            (reader.get_info().etag == saved.etag)
+                                .then_some(())
+                                .ok_or(DriveError::StaleVersion(None))?;
+                            reader.read_range(first.start..last.end, timeout).await?
+                        }
+                        result => result?,
+                    };
                     let bytes = frames.try_collect::<Vec<_>>().await?.concat();
                     for range in &missing_ranges {
                         let get_indexes = |start: u64| (range.start - start) as usize..(range.end - start) as usize;
