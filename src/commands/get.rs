@@ -10,7 +10,7 @@ use clap::Args;
 use futures::{StreamExt, TryStreamExt, stream};
 use meshdrive_client::trees::TreeListing;
 use meshdrive_client::{read_at_least, stream_across_outages};
-use meshdrive_core::interface::{Drive, FileKind};
+use meshdrive_core::interface::{Administration, Consistency, Drive, DriveError, FileKind};
 use meshdrive_core::path::DrivePath;
 use meshdrive_platform::{ShutdownSignals, Signal, escape_name, open_standard_output};
 
@@ -102,6 +102,9 @@ async fn download_path(session: &Session, arguments: GetArguments) -> Result<()>
     if root.kind == FileKind::Directory {
         let mut excluded = ExcludedPaths::default();
         excluded.add_tree(&exclusions, &path, local.as_deref().unwrap_or(name.as_ref()));
+        if path.is_root() && options.consistency == Consistency::Local {
+            excluded.set_status(session.drive.get_status().await?);
+        }
         let local_root = match local {
             _ if !recursive => bail!(create_usage_error(format!("/{path} is a directory: add --recursive"))),
             Some(local) if local.is_dir() => local.canonicalize()?,
@@ -155,6 +158,13 @@ async fn download_tree(
     let mut failed_directories = HashSet::new();
     let mut respeller = Respeller::new(&downloader.bases, &downloader.records);
     let (mut items, mut errors) = (Vec::new(), Vec::from_iter(listing.errors.into_iter().map(convert_listing_error)));
+    // The listing of a home that is cut off succeeds with what had left it, which is no current backup.
+    for TreeEntry { path, .. } in &listing.entries {
+        if path.iterate_names().count() == 1 && excluded.is_cut_off(path) {
+            let detail = "its servers are unreachable, so its copy may be out of date";
+            errors.push(anyhow::Error::from(DriveError::Unavailable(detail.to_owned())).context(path.clone()));
+        }
+    }
     for listed in listing.entries {
         let (TreeEntry { path, entry }, local_path) = (&listed, get_local_path(&listed.path));
         if local_path.ancestors().any(|ancestor| failed_directories.contains(ancestor)) {

@@ -9,10 +9,10 @@ use std::fs::{self, File, TryLockError};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use meshdrive_client::open_local_database;
+use meshdrive_client::{open_local_database, run_transaction};
 use meshdrive_core::interface::Etag;
 use meshdrive_platform::{create_private_directory, try_lock_file};
-use parking_lot::Mutex;
+use parking_lot::ReentrantMutex;
 use rusqlite::{Connection, OptionalExtension, params};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -85,7 +85,7 @@ pub struct RootState {
 
 pub struct Store {
     directory: PathBuf,
-    connection: Mutex<Connection>,
+    connection: ReentrantMutex<Connection>,
     _lock_file: File,
 }
 
@@ -140,6 +140,11 @@ impl Store {
         Ok(Some(store))
     }
 
+    /// Commits the intents that `function` adds together.
+    pub fn run_transaction(&self, function: impl FnOnce() -> Result<()>) -> Result<()> {
+        run_transaction(&self.connection.lock(), function)?
+    }
+
     pub fn create_temporary_directory(&self) -> Result<TempDir> {
         let parent = self.directory.join(TEMPORARY_DIRECTORY_NAME);
         fs::create_dir_all(&parent)?;
@@ -160,8 +165,8 @@ impl Store {
         if rows.is_empty() {
             return Ok(());
         }
-        let mut connection = self.connection.lock();
-        let transaction = connection.transaction()?;
+        let connection = self.connection.lock();
+        let transaction = connection.unchecked_transaction()?;
         for (key, value) in rows {
             transaction.prepare_cached(statement)?.execute(params![key, serde_json::to_string(value)?])?;
         }
@@ -251,8 +256,8 @@ impl Store {
         if keys.is_empty() {
             return Ok(());
         }
-        let mut connection = self.connection.lock();
-        let transaction = connection.transaction()?;
+        let connection = self.connection.lock();
+        let transaction = connection.unchecked_transaction()?;
         for key in &keys {
             let node = tree.get_node(key);
             match node.record.as_ref().map(serde_json::to_string).transpose()? {

@@ -53,15 +53,19 @@ impl ExcludedPaths {
         self.paths.extend(keys.iter().filter_map(join_key));
     }
 
-    /// Makes [`Self::check_reachable`] refuse what `status` shows as cut off from this peer, unless that is everything.
+    /// Makes [`Self::is_cut_off`] hold for what `status` shows as cut off from this peer, unless that is everything.
     pub fn set_status(&mut self, status: Status) {
         let has_available_home = status.volumes.iter().any(|volume| volume.site.is_some() && volume.available);
         self.partial_status = (has_available_home || is_ready_except_for_space(&status)).then_some(status);
     }
 
+    pub fn is_cut_off(&self, path: &DrivePath) -> bool {
+        !path.is_root() && self.partial_status.as_ref().is_some_and(|status| !is_path_available(status, path))
+    }
+
     /// Fails if `path` is cut off. Its files would only delay the others, and so many failures would end the transfer.
     pub fn check_reachable(&self, path: &DrivePath) -> Result<()> {
-        if !path.is_root() && self.partial_status.as_ref().is_some_and(|status| !is_path_available(status, path)) {
+        if self.is_cut_off(path) {
             return Err(DriveError::Unavailable(format!("{NOT_SAVED}: its servers are unreachable")))
                 .context(path.clone());
         }

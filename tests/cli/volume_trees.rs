@@ -84,6 +84,10 @@ async fn transfers_of_the_root_go_on_without_a_home_and_a_move_into_it_loses_not
     ana.retry_script("meshdrive sync --once work / || [ $? = 5 ]").await?;
     ana.run_failing_script("meshdrive get -r --consistency latest / backup", 5).await?;
     assert_eq!(ana.run_script("cat backup/office/memo; ls backup/office/scans | wc -l").await?, "again\n20\n");
+    assert_contains(
+        &ana.run_failing_script("meshdrive get -r / backup", 5).await?,
+        &["camp: its servers are unreachable"],
+    );
     ana.run_script("meshdrive get -r --consistency latest / backup --exclude camp").await?;
     ana.run_script("mkdir -p import/camp import/lab/empty; echo a > import/camp/a; echo b > import/lab/b").await?;
     assert_contains(&ana.run_failing_script("meshdrive put -r import /", 5).await?, &["camp"]);

@@ -153,12 +153,16 @@ impl Executor {
         if resolution == Resolution::Conflict {
             self.keep_refused_edit(parts, &downloads, &mut effects).await?;
         }
-        for Download { part, contents, .. } in replacements.iter().map(|replacement| &downloads[replacement.index]) {
-            // Without an atomic exchange, a crash can leave no file.
-            for content in [contents.remote, None] {
-                self.store.add_intent(&part.key, &part.node, IntentKind::Replaceable, content)?;
+        self.store.run_transaction(|| {
+            for Download { part, contents, .. } in replacements.iter().map(|replacement| &downloads[replacement.index])
+            {
+                // Without an atomic exchange, a crash can leave no file.
+                for content in [contents.remote, None] {
+                    self.store.add_intent(&part.key, &part.node, IntentKind::Replaceable, content)?;
+                }
             }
-        }
+            Ok(())
+        })?;
         let label = self.find_conflict_label(parts);
         let has_only_new_files =
             !replacements.is_empty() && replacements.iter().all(|new| parts[new.index].node.local.is_none());
