@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 
-use crate::user::{assert_contains, launch_drive};
+use crate::user::{User, assert_contains, launch_drive};
 
 #[tokio::test]
 async fn cp_copies_files_and_trees_and_replaces_nothing_without_force() -> Result<()> {
@@ -29,6 +29,17 @@ async fn cp_copies_files_and_trees_and_replaces_nothing_without_force() -> Resul
     assert_contains(&ben.run_failing_script("meshdrive cp job other", 2).await?, &["add --recursive"]);
     assert_contains(&ben.run_failing_script("meshdrive cp -r job job/map/inner", 2).await?, &["into itself"]);
     Ok(())
+}
+
+#[tokio::test]
+async fn repeated_cp_recognizes_a_copy_that_was_encrypted_again() -> Result<()> {
+    let (fleet, ana, _) = launch_drive().await?;
+    ana.run_script("echo plan | meshdrive put - job/plan").await?;
+    User::create(Some(fleet.peers[0].data_directory.clone()))?.run_script("meshdrive member remove user-1").await?;
+    assert_eq!(ana.collect_field("meshdrive cp -r job copy --json", "key_version").await?, [2]);
+    assert_contains(&ana.run_script("meshdrive cp -r job copy").await?, &["1 unchanged"]);
+    ana.run_script("echo edit | meshdrive append copy/plan").await?;
+    ana.run_failing_script("meshdrive cp -r job copy", 3).await.map(drop)
 }
 
 #[tokio::test]

@@ -189,7 +189,7 @@ pub struct Manifest {
     /// The history epoch, and the versions of other epochs that this one descends from.
     #[serde(skip)]
     pub lineage: Lineage,
-    /// The content ID of the version whose bytes a purge has saved again. Otherwise the root object gives the ID.
+    /// The content ID of the version whose bytes a purge or a copy has saved again. Otherwise the root gives the ID.
     #[serde(skip)]
     pub content_id: Option<ContentId>,
     /// The bytes of the previous version that an append, a patch or an edit has left as they were.

@@ -108,6 +108,12 @@ impl PendingWrite<'_> {
         let name = self.check_file_base(state)?.map_or(&self.location.name, |existing| &existing.manifest.name);
         let name = if fold_name(name) == fold_name(&original.manifest.name) { &original.manifest.name } else { name };
         let (namespace, timeout) = (self.namespace, self.options.timeout);
-        namespace.run_on_past_content(original, timeout, namespace.copy_version(original, state, name, timeout)).await
+        let copy = namespace.copy_version(original, state, name, timeout);
+        let mut copy = namespace.run_on_past_content(original, timeout, copy).await?;
+        // New keys give it another root object, and a repeated copy or move must still recognize the bytes.
+        if original.entry.manifest.key_version < state.key_version {
+            copy.manifest.content_id = original.get_content_id();
+        }
+        Ok(copy)
     }
 }
