@@ -84,6 +84,29 @@ fn retentions_are_independent_and_survive_a_restart() {
 }
 
 #[test]
+fn objects_that_are_put_for_retention_are_written_once_and_share_packs() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = open_store(directory.path(), u64::MAX);
+    // The sixth share spans two packs.
+    for first_number in (0..21).step_by(3) {
+        let numbers = first_number..first_number + 3;
+        for (id, bytes) in numbers.clone().map(|number| create_object(number, MIB)) {
+            block_on(store.put_for_retention(id, bytes)).unwrap();
+            block_on(store.write_back_pack(id));
+        }
+        assert_eq!(store.get_usage().cached_bytes, 3 * MIB);
+        assert_eq!(block_on(store.retain(Retention::Replica, &list_ids(numbers, MIB))), Ok(Vec::new()));
+    }
+    assert_eq!(count_pack_bytes(directory.path()), 21 * MIB);
+    assert!(list_packs(directory.path()).len() <= 3);
+    drop(store);
+
+    let store = open_store(directory.path(), u64::MAX);
+    assert_eq!(store.get_usage(), Usage { retained_bytes: 21 * MIB, cached_bytes: 0 });
+    assert!(are_readable(&store, &list_ids(0..21, MIB)));
+}
+
+#[test]
 fn eviction_spares_retained_and_protected_objects() {
     let directory = tempfile::tempdir().unwrap();
     let store = open_store(directory.path(), MIB);

@@ -294,6 +294,11 @@ impl Index {
         !self.open_packs.values().any(|&open_pack| open_pack == pack)
     }
 
+    /// Returns whether `class` appends to `pack`.
+    pub fn is_open_for(&self, class: WriteClass, pack: PackId) -> bool {
+        self.open_packs.get(&class) == Some(&pack)
+    }
+
     /// Ends allocation in `pack`.
     pub fn seal_pack(&mut self, pack: PackId) {
         self.open_packs.retain(|_, open_pack| *open_pack != pack);

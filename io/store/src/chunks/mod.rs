@@ -216,6 +216,11 @@ impl ChunkStore {
     /// Stores `object`, whose hash the caller has verified to be `id`, as an evictable cache entry. It does not sync,
     /// unless it replaces a damaged copy that is retained.
     pub async fn put(&self, id: ObjectId, object: Bytes) -> Result<(), StorageError> {
+        self.put_in_class(None, id, object).await
+    }
+
+    /// Writes a long `object` to the pack of `class`, by default one of the cache.
+    async fn put_in_class(&self, class: Option<WriteClass>, id: ObjectId, object: Bytes) -> Result<(), StorageError> {
         let is_intact = |location: Location| {
             location.is_retained()
                 || self.packs.index.lock().packs.get(&location.extent.pack).is_some_and(|pack| !pack.needs_verification)
@@ -228,7 +233,8 @@ impl ChunkStore {
             add_cache_entry(&self.packs, WriteClass::Cache, id, object)
         } else {
             let length = object.len() as u64;
-            let class = self.choose_cache_class(self.packs.unwritten_bytes.fetch_add(length, Ordering::Relaxed));
+            let unwritten_bytes = self.packs.unwritten_bytes.fetch_add(length, Ordering::Relaxed);
+            let class = class.unwrap_or_else(|| self.choose_cache_class(unwritten_bytes));
             scopeguard::defer! { self.packs.unwritten_bytes.fetch_sub(length, Ordering::Relaxed); }
             self.packs.run_blocking(move |packs| add_cache_entry(packs, class, id, object)).await
         }
@@ -237,10 +243,25 @@ impl ChunkStore {
     /// Like [`ChunkStore::put`], but keeps `object` in a bounded buffer in memory if the disk is full or failing, so
     /// that it can still be read.
     pub async fn put_or_buffer(&self, id: ObjectId, object: Bytes) -> Result<(), StorageError> {
+        self.put_or_buffer_in_class(None, id, object).await
+    }
+
+    /// Like [`ChunkStore::put_or_buffer`], for an object that will probably be retained. It is written among retained
+    /// objects, so [`ChunkStore::retain`] need not copy it, nor wait for it after [`ChunkStore::write_back_pack`].
+    pub async fn put_for_retention(&self, id: ObjectId, object: Bytes) -> Result<(), StorageError> {
+        self.put_or_buffer_in_class(Some(WriteClass::BulkDurable), id, object).await
+    }
+
+    async fn put_or_buffer_in_class(
+        &self,
+        class: Option<WriteClass>,
+        id: ObjectId,
+        object: Bytes,
+    ) -> Result<(), StorageError> {
         let result = if self.packs.buffer.lock().unreadable_ids.contains_key(&id) {
             Err(StorageError::Io(format!("the stored copy of object {id} cannot be read")))
         } else {
-            self.put(id, object.clone()).await
+            self.put_in_class(class, id, object.clone()).await
         };
         result.or_else(|error| {
             let is_buffered = self.packs.buffer.lock().insert(id, &object, |id| self.packs.is_protected(id));

@@ -7,7 +7,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use meshdrive_core::environment::StorageError;
 use meshdrive_core::ids::ObjectId;
 
-use super::index::{Location, WriteClass};
+use super::index::{Index, Location, WriteClass};
 use super::pack_directory::PackId;
 use super::pack_files::Extent;
 use super::packs::reclamation::is_dense;
@@ -33,15 +33,17 @@ fn choose_durable_class(byte_count: u64) -> WriteClass {
 }
 
 impl ChunkStore {
-    /// Syncs the pack of the cache entry `id` if that is large and takes no more objects.
+    /// Syncs the pack of the cache entry `id` if that is large and takes no more objects, or is for retained ones.
     ///
     /// The disk then writes a long upload while it arrives, and [`ChunkStore::retain`] has little left to sync.
     pub async fn write_back_pack(&self, id: ObjectId) {
         let Some(Location { extent, .. }) = self.packs.find_location(id) else { return };
-        if extent.offset >= BULK_BYTES
-            && self.packs.index.lock().is_sealed(extent.pack)
-            && let Ok(file) = run_disk_call(|| self.packs.files.open_pack(extent.pack, false))
-        {
+        let is_due = |index: &Index| {
+            index.is_open_for(WriteClass::BulkDurable, extent.pack)
+                || (extent.offset >= BULK_BYTES && index.is_sealed(extent.pack))
+        };
+        let is_due = is_due(&self.packs.index.lock());
+        if is_due && let Ok(file) = run_disk_call(|| self.packs.files.open_pack(extent.pack, false)) {
             // The descriptor reports a failure to the next sync too, and a later descriptor's copies are read back.
             file.sync().await.ok();
         }
@@ -193,7 +195,8 @@ impl Packs {
         copies
     }
 
-    /// Returns `entries` as their own copies if they are most of the large pack `id`, which spares writing them again.
+    /// Returns `entries` as their own copies if they are most of the large pack `id`, or if that takes retained objects
+    /// anyway. That spares writing them again.
     fn adopt_entries(&self, id: PackId, entries: &PackEntries) -> Result<Option<Vec<ObjectCopy>>, StorageError> {
         let (byte_count, mut index) = (count_bytes(entries), self.index.lock());
         let Some(pack) = index.packs.get(&id).filter(|pack| !pack.needs_verification && !pack.is_being_reclaimed)
@@ -201,10 +204,13 @@ impl Packs {
             return Ok(None);
         };
         let (statistics, reservation) = (pack.statistics, pack.reservation.clone());
-        if byte_count < BULK_BYTES || !is_dense(statistics.usage.retained_bytes + byte_count, statistics.length) {
-            return Ok(None);
+        if !index.is_open_for(WriteClass::BulkDurable, id) {
+            let used_bytes = statistics.usage.retained_bytes + byte_count;
+            if used_bytes < BULK_BYTES || !is_dense(used_bytes, statistics.length) {
+                return Ok(None);
+            }
+            index.seal_pack(id);
         }
-        index.seal_pack(id);
         let file = self.files.open_pack(id, false).map_err(convert_io_error)?;
         let adopt_entry =
             |&(id, extent)| ObjectCopy { id, extent, file: file.clone(), _reservation: reservation.clone() };

@@ -234,16 +234,30 @@ impl BlockService {
         protection: Option<&Protection>,
     ) -> Result<Vec<ObjectId>, StorageError> {
         let mut ids = Vec::new();
-        self.received_bytes.record_objects(self.get_topology().is_local(sender), &objects);
         for object in objects {
-            let id = ObjectId::compute(&object);
-            if let Some(protection) = protection {
-                protection.add(id);
-            }
-            self.store.put_or_buffer(id, object).await?;
-            self.downloads.in_flight.complete_object(id);
-            ids.push(id);
+            ids.push(self.receive_object(sender, object, protection, false).await?);
         }
         Ok(ids)
+    }
+
+    /// Like [`Self::receive_objects`]. With `is_replica`, a receipt that a client waits for will soon cover `object`.
+    pub(crate) async fn receive_object(
+        &self,
+        sender: PeerId,
+        object: Bytes,
+        protection: Option<&Protection>,
+        is_replica: bool,
+    ) -> Result<ObjectId, StorageError> {
+        self.received_bytes.record_objects(self.get_topology().is_local(sender), std::slice::from_ref(&object));
+        let id = ObjectId::compute(&object);
+        if let Some(protection) = protection {
+            protection.add(id);
+        }
+        match is_replica {
+            true => self.store.put_for_retention(id, object).await?,
+            false => self.store.put_or_buffer(id, object).await?,
+        }
+        self.downloads.in_flight.complete_object(id);
+        Ok(id)
     }
 }

@@ -159,7 +159,9 @@ impl BlockService {
             }
         };
         request.push.iter().for_each(|push| self.push_streamed_object(push, &object));
-        let result = self.receive_objects(sender, vec![object], protection).await;
+        // Whole objects may arrive faster than one pack can take them.
+        let result =
+            self.receive_object(sender, object, protection, request.position.is_some()).await.map(|id| vec![id]);
         match request.position {
             Some(position) => self.finish_import(position.id, result.clone().unwrap_or_default()),
             None => _ = imports.completions.notify(usize::MAX),
