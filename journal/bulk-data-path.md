@@ -86,3 +86,33 @@ predicted a large gain: 0.68 CPU seconds for each GB against 3.0, with QUIC pack
 TCP saves a tenth of the CPU time and makes nothing faster. QUIC's packets have 6,500 bytes on loopback, so TCP would save
 more on Ethernet, but QUIC already fills 1 Gbit/s with under half a core. TCP would need a second open port, and its own
 priorities, rate limits and bounds. QUIC stays. A LAN of 10 Gbit/s without jumbo frames is the case to measure again.
+
+## Fewer copies
+
+The goals for 1 GB were 900 MB/s and 10 CPU seconds for `put`, and 1,000 MB/s and 4 for `get`. **All four are missed, and `put` did not improve.** These changes were timed together, beside 6 workers on laptops instead of 2:
+
+| Change | Expected gain, from the profile |
+| --- | --- |
+| A streamed or fetched object shares the memory of its message | 3 of about 17 copies in `put`, and 1 in `get` |
+| Encoding does not clear its buffer first | Up to 1.4% of `put`, and 4.7% of `get` |
+| A chunk is compressed only if a sample of 64 KiB shrinks | 0.4 s for each GB. A chunk whose only redundancy lies between the samples stays uncompressed. |
+| The writer's cache copy runs beside the chain, and holds no slot of the encoder | No CPU time |
+
+Release builds on an idle machine, with the state in memory, in 3 alternating runs:
+
+| | fd01d72 | d8aa210 |
+| --- | --- | --- |
+| `put`, MB/s | 481, 439, 450 | 460, 450, 460 |
+| Its CPU seconds | 20.8, 22.4, 22.5 | 24.5, 22.1, 24.3: command 1.8, laptop 5.9, servers 14.5 to 16.7 |
+| `get`, MB/s | 430, 637, 658 | 679, 730, 729 |
+| Its CPU seconds | 11.2, 9.1, 8.5 | 9.3, 9.5, 9.1: command 1.7, laptop 4.7, servers 2.9 |
+
+- **Wrong guess:** the laptop's 2 workers are the serial stage of `put`. They compute 2.8 s for each GB, and on a loaded machine they were runnable for three quarters of the time. But 6 workers changed nothing. The stage is still not found.
+  `put` made 120,000 context switches. Each holder spends 5 s on a GB, and neither its pack writes nor the congestion window were examined.
+- **Wrong guess:** `postcard::to_extend` copies a slice at once. In a debug build it was a loop, with 4% of the samples. The `Vec` flavor replaces it.
+- d8aa210 still has that loop, and cuts every chunk into four fragments whenever it takes another site for distant, which may explain its context switches. Without both, a debug build on a loaded machine took 29.0 CPU seconds beside 30.6 for
+  the code before these changes, in one run.
+- In a debug build's profile of `put`, 44% is the kernel: clearing new pages for four copies in the page cache and for packets, copying, and waking threads. Copies in user space are 11%, BLAKE3 7% and AES-GCM 6%.
+- The one thread of `get` that writes the local file took 1.7 s for each GB on a loaded machine, which alone would bound it at 590 MB/s there.
+- Not built: hashing the local file beside the upload (0.15 to 0.2 s for each GB before the first byte), forwarding a chain's request without encoding it again (2 copies), and a read that bypasses the cache, from which
+  neighbors and later patches take their chunks.

@@ -239,3 +239,23 @@ The table is from commit b301ce4 and earlier, when downloaders formed chains ins
 | Bytes to each peer for an append or an unaligned patch of about one chunk, times its length | about 1 | 1.0 | 1.4, since index pages are not scaled |
 
 Every laptop's copy was read back and compared, except in 2 of the scaled pinned runs. No peer exceeded 150 MiB of memory at real size.
+
+## 48 sites
+
+A fan-out to 48 sites had taken 1.33 times one copy, and the goal is 1.15. That run was not repeated, and **nothing was changed for it.** On virtual time, with 48 single servers, equal uplinks and
+600 chunks (`measure_fan_out` in `limited_uplinks.rs`), pins took 1.31 and unpinned readers 1.27.
+
+No parameter helped much: the announcement interval, the size of groups, the number of roots, the tree's degree, the window, the wait for other downloaders, and the resolution and weights of loads gave 1.24 to 1.32
+for pins, and 1.23 to 1.45 without. The cause was one server that sent 1.15 copies. It pushed the 54 KB of index pages to most sites, which weighs 64 times as much beside scaled chunks as beside real ones. With that push taking no time:
+
+| Variant | Pinned | Unpinned |
+| --- | --- | --- |
+| As shipped, seeds 1 to 3 | 1.15, 1.15, 1.15 | 1.21, 1.26, 1.27 |
+| Announcements every 60 ms instead of 250 | 1.13 | 1.21 |
+| An initial window of 128 chunks | 1.15 | 1.19 |
+| Groups of one chunk | 1.15 | 1.19 |
+| 3 roots | 1.15 | 1.29 |
+| Ignoring the reported loads, which only equal uplinks allow | 1.12 | 1.19 |
+
+The variants are single runs, and the unpinned ones are within the spread of seeds. Unpinned readers lose their time in the first 4 s, when the median has 132 of 200 possible chunks.
+Sending the lowest chunk first, which the earlier model favored, needs an order within the transport's bulk priority, and is still not built.

@@ -61,7 +61,7 @@ some pushes stay incomplete. Fragments are therefore charged one by one, and the
 
 - Overlapping appends to one file set the office load's p99. On virtual time the second of two takes 125 to 263 ms, and the last of three 314 to 681.
   [lost-slots.md](lost-slots.md) has the later changes.
-- Above 4 MiB a save is streamed along a chain, commits classically and is not pushed. That takes 1.8 times as long as 4 MiB do.
+- Above 4 MiB a save is streamed along a chain, commits classically and is not pushed. That took 1.8 times as long as 4 MiB do, until [the steps were overlapped](medium-files.md).
 - Under CPU load a site can take its link for a slow one. Two gigabit sites announced 1 and 2 MB/s, and most saves of 64 KiB then committed classically.
   That was before sites probed their links.
 - The slowest saves with two paused servers, during a removal and in one run with new directories were not traced. In those runs the save's own p99 was 129 to 203 ms,
@@ -149,5 +149,5 @@ A laptop at 50 MB/s needs 61 ms for 4 direct copies of 760 KB, and remote relays
 On virtual time, 800 KB take one round trip instead of 1.5. With debug builds on an overloaded machine, the median save-to-read of 700 KB was 279 and 252 ms, against 415 and 473 in alternating runs, all with a round trip for the path.
 That shows only the direction. The writer knows that it is slower than its site only from its `upload_limit`, so a laptop on slow Wi-Fi gains nothing yet.
 
-**It gave no measurable gain for the office load.** In 3 alternating runs its p99 was 154, 154 and 187 ms, against 153, 157 and 159 for its parent 8f9e85a. Small saves set that tail, so the commit f5c89c7 needs a
-timing of medium saves alone, or a revert.
+**It gave no measurable gain for the office load.** In 3 alternating runs its p99 was 154, 154 and 187 ms, against 153, 157 and 159 for its parent 8f9e85a. Small saves set that tail, and the relays were
+[removed](medium-files.md#the-relays-at-the-writers-site).
