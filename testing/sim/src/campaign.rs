@@ -7,8 +7,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use meshdrive_sim::{
-    Rule, Statistics, Violation, has_profile, is_home_restore_schedule, is_placement_schedule, is_resave_schedule,
-    is_restore_schedule, run_schedule,
+    Rule, Statistics, Violation, has_profile, is_home_restore_schedule, is_home_schedule, is_placement_schedule,
+    is_resave_schedule, is_restore_schedule, run_schedule,
 };
 use parking_lot::Mutex;
 
@@ -53,6 +53,9 @@ pub struct CampaignOptions {
     /// Skips the seeds that do not check the release and the moves of copies.
     #[arg(long, conflicts_with_all = ["only_restores", "only_resaves"])]
     pub only_placements: bool,
+    /// Skips the seeds without homes.
+    #[arg(long, conflicts_with_all = ["only_restores", "only_resaves", "only_placements"])]
+    pub only_homes: bool,
 }
 
 #[derive(Default)]
@@ -90,6 +93,7 @@ pub fn run_campaign(options: &CampaignOptions) -> anyhow::Result<bool> {
             let seeds = seeds.filter(|&seed| !options.only_resaves || is_resave_schedule(seed));
             let seeds = seeds.filter(|&seed| options.profile.as_ref().is_none_or(|name| has_profile(seed, name)));
             let seeds = seeds.filter(|&seed| !options.only_placements || is_placement_schedule(seed));
+            let seeds = seeds.filter(|&seed| !options.only_homes || is_home_schedule(seed));
             scope.spawn(|| seeds.for_each(|seed| run_seed(seed, &totals)));
         }
     });

@@ -290,6 +290,10 @@ impl Cluster {
         self.world.sleep(self.plan.pace.mul_f64(self.world.generate_range(0.0..2.0 * pace_count))).await;
     }
 
+    pub fn has_homes(&self) -> bool {
+        self.find_newest_roster().iterate_volumes().next().is_some()
+    }
+
     pub fn is_workload_running(&self) -> bool {
         self.world.get_time() < self.plan.workload_deadline
     }

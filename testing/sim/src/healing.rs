@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{Either, join_all, select};
+use meshdrive_core::content::REPLICA_COUNT;
 use meshdrive_core::ids::PeerId;
 use meshdrive_core::interface::{Consistency, DEFAULT_TIMEOUT};
 use meshdrive_core::roster::{Role, Roster};
@@ -16,6 +17,7 @@ use meshdrive_simenv::World;
 use crate::catalogs::check_catalogs;
 use crate::checker::{CheckResult, Rule, Violation};
 use crate::cluster::Cluster;
+use crate::homes;
 use crate::plan::MIN_SERVER_COUNT;
 use crate::profile::LONG_RETENTION_SECONDS;
 use crate::random::Distributions;
@@ -48,6 +50,10 @@ pub async fn verify_recovery(cluster: &Arc<Cluster>, operations: impl Future) ->
     let peer = generate_writer(cluster, &roster);
     wait_until(cluster, async || check_replica_status(cluster, peer).await).await?;
     wait_until(cluster, async || check_catalogs(cluster).await).await?;
+    if roster.iterate_volumes().next().is_some() {
+        homes::verify_copies(cluster).await?;
+        return homes::verify_outage(cluster).await;
+    }
     let client = create_client(cluster, generate_writer(cluster, &roster));
     let victims = generate_spare_servers(cluster, &roster, client.peer);
     verify_save_after_crashes(&client, &victims).await
@@ -80,7 +86,9 @@ async fn verify_content(cluster: &Arc<Cluster>, roster: &Roster) -> CheckResult 
 async fn check_replica_status(cluster: &Cluster, peer: PeerId) -> Result<(), String> {
     let problems = cluster.run_on_peer(peer, async |services| services.repair.list_problems().await).await;
     let mut problems = problems.ok_or_else(|| format!("peer {peer} is down"))?;
-    problems.retain(|problem| ["under_replicated", "checking_replicas"].contains(&problem.code.as_str()));
+    problems.retain(|problem| {
+        ["under_replicated", "checking_replicas", "single_site_content"].contains(&problem.code.as_str())
+    });
     problems.is_empty().then_some(()).ok_or_else(|| format!("peer {peer} reports {problems:?}"))
 }
 
@@ -126,7 +134,7 @@ async fn wait_with_timeout(
 }
 
 pub fn create_client(cluster: &Arc<Cluster>, peer: PeerId) -> Client {
-    Client { cluster: cluster.clone(), peer, timeout: DEFAULT_TIMEOUT }
+    Client { cluster: cluster.clone(), peer, timeout: DEFAULT_TIMEOUT, prefix: String::new() }
 }
 
 pub fn check_readiness(cluster: &Cluster) -> Result<(), String> {
@@ -151,7 +159,12 @@ fn check_acceptor_sets(cluster: &Cluster) -> Result<(), String> {
     let servers = list_staying_servers(&roster);
     roster.iterate_shards().try_for_each(|(id, shard)| {
         let acceptors = &shard.get_acceptor_set().acceptors;
-        let is_complete = acceptors.len() == servers.len().min(ACCEPTOR_COUNT)
+        let home_servers = roster.get_home_site(id).map(|site| homes::list_site_servers(&roster, site));
+        let expected_count = home_servers.as_ref().map_or(servers.len(), |servers| servers.len().max(REPLICA_COUNT));
+        let count_local =
+            |servers: &Vec<PeerId>| acceptors.iter().filter(|acceptor| servers.contains(acceptor)).count();
+        let is_complete = acceptors.len() == expected_count.min(ACCEPTOR_COUNT)
+            && home_servers.is_none_or(|servers| count_local(&servers) == servers.len().min(ACCEPTOR_COUNT))
             && acceptors.iter().all(|acceptor| servers.contains(acceptor));
         is_complete.then_some(()).ok_or_else(|| format!("shard {id} keeps the acceptors {acceptors:?} of {servers:?}"))
     })

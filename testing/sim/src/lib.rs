@@ -11,6 +11,7 @@ mod checker;
 mod cluster;
 mod faults;
 mod healing;
+mod homes;
 mod observer;
 mod packs;
 mod placements;
@@ -46,6 +47,10 @@ const RESAVE_SCHEDULE_INTERVAL: u64 = 64;
 const PLACEMENT_SCHEDULE_INTERVAL: u64 = 64;
 /// One seed in this many selects one of [`BATCH_PROFILES`].
 const BATCH_SCHEDULE_INTERVAL: u64 = 64;
+/// One seed in this many selects a schedule with `homes`. It is prime, so that some of those also collect records.
+const HOME_SCHEDULE_INTERVAL: u64 = 37;
+/// Homes do not survive a cold start yet, so CI's seeds have none.
+const FIRST_HOME_SEED: u64 = 1_000_000_000;
 /// One seed in this many selects one of [`RECORD_PROFILES`].
 const COLLECTION_SCHEDULE_INTERVAL: u64 = 24;
 /// One seed in this many selects a schedule of `restores` in which records are collected.
@@ -95,11 +100,19 @@ pub fn is_resave_schedule(seed: u64) -> bool {
 
 /// Returns whether `seed` selects a schedule with the profile `name`.
 pub fn has_profile(seed: u64, name: &str) -> bool {
+    is_fault_schedule(seed) && Plan::generate(&Simulation::new(seed), select_profiles(seed)).profile.name == name
+}
+
+fn is_fault_schedule(seed: u64) -> bool {
     !is_restore_schedule(seed)
         && !is_home_restore_schedule(seed)
         && !is_resave_schedule(seed)
         && !is_placement_schedule(seed)
-        && Plan::generate(&Simulation::new(seed), select_profiles(seed)).profile.name == name
+}
+
+/// Returns whether `seed` selects a schedule with homes.
+pub fn is_home_schedule(seed: u64) -> bool {
+    is_fault_schedule(seed) && seed >= FIRST_HOME_SEED && seed % HOME_SCHEDULE_INTERVAL == 3
 }
 
 /// Returns the profiles from which a schedule without restores draws one.
@@ -116,8 +129,13 @@ pub fn is_placement_schedule(seed: u64) -> bool {
 }
 
 /// Returns the checker and the hash of the trace.
-fn run_fault_schedule(simulation: &Simulation, profiles: &[&'static Profile]) -> (Arc<Checker>, u64) {
-    let cluster = Cluster::start(simulation.get_world(), Plan::generate(simulation, profiles));
+fn run_fault_schedule(simulation: &Simulation, profiles: &[&'static Profile], has_homes: bool) -> (Arc<Checker>, u64) {
+    let plan =
+        if has_homes { homes::generate_plan(simulation, profiles) } else { Plan::generate(simulation, profiles) };
+    let cluster = Cluster::start(simulation.get_world(), plan);
+    if has_homes {
+        run_until_violation(simulation, &cluster.checker, homes::create_first_homes(&cluster));
+    }
     let (checker, faults) = (cluster.checker.clone(), FaultInjector::start(&cluster));
     simulation.spawn(cluster.clone().watch_holders());
     simulation.spawn(workload::watch_cutovers(cluster.clone()));
@@ -173,7 +191,7 @@ pub fn run_schedule(seed: u64) -> Report {
         }
         false if is_resave_schedule(seed) => run_resave_schedule(&simulation),
         false if is_placement_schedule(seed) => run_placement_schedule(&simulation),
-        false => run_fault_schedule(&simulation, select_profiles(seed)),
+        false => run_fault_schedule(&simulation, select_profiles(seed), is_home_schedule(seed)),
     };
     checker.add_count("messages", simulation.get_message_count());
     checker.add_count("virtual milliseconds", simulation.get_time().as_millis() as u64);

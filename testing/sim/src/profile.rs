@@ -13,6 +13,8 @@ pub enum Change {
     DemoteMember,
     DrainServer,
     Join,
+    /// Creates or moves a home.
+    PlaceHome,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -59,6 +61,10 @@ pub enum Fault {
     Freeze,
     Isolation,
     Partition,
+    /// The peer's site loses its uplink.
+    SiteOutage,
+    /// All peers of that site lose their power.
+    SitePowerLoss,
     /// Two servers and the given peer exchange only heartbeats with the others, so they miss moves and go on writing.
     StaleMinority,
     OneWayPartition,
@@ -98,6 +104,9 @@ impl std::fmt::Debug for Profile {
         formatter.write_str(self.name)
     }
 }
+
+/// A schedule with homes has these besides those of its profile.
+pub const SITE_FAULTS: [Fault; 3] = [SiteOutage, SiteOutage, SitePowerLoss];
 
 pub const LONG_RETENTION_SECONDS: u64 = 86_400;
 

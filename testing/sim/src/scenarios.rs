@@ -13,6 +13,7 @@ mod eviction;
 mod expiry;
 mod fast_commits;
 mod fences;
+mod homes;
 mod lease_endings;
 mod leases;
 mod listings;

@@ -25,7 +25,7 @@ pub struct StreamProgress {
 
 #[derive(Default)]
 struct Selection {
-    prefix: &'static str,
+    prefix: String,
     /// The versions that clients have saved at paths with `prefix`.
     expected: BTreeSet<(FileKey, Version)>,
     received: BTreeSet<(FileKey, Version)>,
@@ -39,7 +39,7 @@ impl StreamProgress {
 }
 
 impl Model {
-    pub fn begin_stream(&mut self, peer: PeerId, prefix: Option<&'static str>) -> Arc<StreamProgress> {
+    pub fn begin_stream(&mut self, peer: PeerId, prefix: Option<String>) -> Arc<StreamProgress> {
         let selection = prefix.map(|prefix| Mutex::new(Selection { prefix, ..Selection::default() }));
         let (initial_versions, last_versions) = (self.capture_cut(), Mutex::default());
         let stream = Arc::new(StreamProgress { peer, initial_versions, last_versions, selection });
@@ -77,7 +77,7 @@ impl Model {
     pub fn add_saved_path(&self, file_key: FileKey, version: Version, path: &DrivePath) {
         for stream in self.streams.iter().filter_map(Weak::upgrade) {
             if let Some(mut selection) = stream.selection.as_ref().map(Mutex::lock)
-                && path.as_str().starts_with(selection.prefix)
+                && path.as_str().starts_with(&selection.prefix)
                 && Some(&version) > stream.initial_versions.get(&file_key)
             {
                 selection.expected.insert((file_key, version));

@@ -13,6 +13,7 @@ use meshdrive_core::environment::Table;
 use meshdrive_core::ids::{BootId, FileKey, KeyVersion, ObjectId, PeerId, Signature, Version};
 use meshdrive_core::record::{LogId, SignedRecord};
 use meshdrive_core::roster::{PeerKind, Roster};
+use meshdrive_core::volumes::Volume;
 use meshdrive_store::{ChunkStore, Retention};
 
 use super::{CheckResult, Model, Violation, ensure};
@@ -413,6 +414,26 @@ impl Model {
             let count = count_copies(&copies.collect::<Vec<_>>());
             let describe = || format!("tree {} of {file_key:?} is on {count} hosts", root.id);
             (count >= REPLICA_COUNT).then_some(()).ok_or_else(describe)
+        })
+    }
+
+    /// Checks that each newest version in `volume` is on 3 hosts of its home's site, and on one outside if `needs_other_site`.
+    pub fn check_home_copies(&self, roster: &Roster, volume: &Volume, needs_other_site: bool) -> Result<(), String> {
+        let servers = roster.iterate_servers().filter(|server| !server.is_draining);
+        let (local, remote): (Vec<_>, Vec<_>) =
+            servers.partition(|server| volume.home.is_some_and(|it| it.site == server.site));
+        let expected = [local.len().min(REPLICA_COUNT), remote.len().min(needs_other_site.into())];
+        let mut trees =
+            self.iterate_newest_trees().filter(|(file_key, _)| file_key.directory.get_volume_id() == Some(volume.id));
+        trees.try_for_each(|(file_key, root)| {
+            let counts = [&local, &remote].map(|servers| {
+                count_copies(&Vec::from_iter(
+                    servers.iter().map(|it| (&it.host, self.find_held_stripes(it.id, file_key, root))),
+                ))
+            });
+            let describe =
+                || format!("tree {} of {file_key:?} has {counts:?} copies at its home and elsewhere", root.id);
+            (counts[0] >= expected[0] && counts[1] >= expected[1]).then_some(()).ok_or_else(describe)
         })
     }
 

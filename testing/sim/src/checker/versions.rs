@@ -64,7 +64,12 @@ impl Model {
 
     /// Returns the key of each path that has a decided record.
     pub fn list_file_keys(&self) -> Vec<FileKey> {
-        self.files.keys().copied().filter(|file_key| file_key.directory != DirectoryId::INTERNAL).collect()
+        self.files.keys().copied().filter(|file_key| !file_key.is_internal()).collect()
+    }
+
+    /// Returns whether a path other than that of a volume has a decided record.
+    pub fn has_files(&self) -> bool {
+        self.list_file_keys().into_iter().any(|file_key| !self.get_entries(file_key).iter().any(Entry::is_volume_root))
     }
 
     /// Handles the first quorum of votes for `record`, before it becomes the head of its log.
@@ -203,7 +208,7 @@ impl Model {
         let (version, expected) = (entry.version, self.get_entries(file_key).len() as u64 + 1);
         ensure!(version == expected, LinearHistory, "{file_key:?} gets version {version} instead of {expected}");
         let mut entries = self.files.values().flat_map(|file| &file.entries);
-        let has_directory = [DirectoryId::ROOT, DirectoryId::INTERNAL].contains(&file_key.directory)
+        let has_directory = (file_key.directory == DirectoryId::ROOT || file_key.is_internal())
             || entries.any(|entry| entry.directory_id == Some(file_key.directory));
         ensure!(has_directory, DirectoriesFormTree, "{file_key:?} gets a version, but its directory never existed");
         if let Some(content) = &entry.content {

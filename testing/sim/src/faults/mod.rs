@@ -18,9 +18,10 @@ use parking_lot::Mutex;
 pub use self::disks::{DiskLosses, may_lose_records};
 pub use self::messages::FlowFaults;
 use crate::cluster::Cluster;
+use crate::healing::create_client;
 use crate::observer::{ACCEPT, FAST_ACCEPT, PREPARE};
 use crate::plan::{MAX_CLOCK_RATE, Plan};
-use crate::profile::Fault;
+use crate::profile::{Fault, SITE_FAULTS};
 use crate::random::Distributions;
 use crate::workload::Client;
 
@@ -57,11 +58,16 @@ pub struct FaultInjector {
 impl FaultInjector {
     pub fn start(cluster: &Arc<Cluster>) -> Arc<Self> {
         let Cluster { world, plan, .. } = &**cluster;
+        let now = world.get_time();
         let injector = Arc::new(Self {
             cluster: cluster.clone(),
             disk_losses: DiskLosses::new(cluster),
             flow_faults: Mutex::new(Some(FlowFaults::generate(world, *plan))),
-            start_time: if world.generate_bool(0.1) { Duration::ZERO } else { plan.workload_deadline / 6 },
+            start_time: if world.generate_bool(0.1) {
+                now
+            } else {
+                now + plan.workload_deadline.saturating_sub(now) / 6
+            },
             trigger_probabilities: TRIGGER_METHODS
                 .map(|method| (method, world.generate_choice(plan.profile.trigger_probabilities))),
             triggered_faults: world.generate_mix(plan.profile.triggered_faults),
@@ -113,9 +119,10 @@ impl FaultInjector {
 
     async fn inject_timed_faults(self: Arc<Self>) {
         let Cluster { world, plan, .. } = &*self.cluster;
-        let (faults, peers) = (world.generate_mix(plan.profile.timed_faults), plan.topology.list_peers());
+        let (mut faults, peers) = (world.generate_mix(plan.profile.timed_faults), plan.topology.list_peers());
+        faults.extend(SITE_FAULTS.into_iter().filter(|_| self.cluster.has_homes()));
         let interval = world.generate_choice(&[0.5, 1.0, 2.0, 4.0]);
-        world.sleep(self.start_time).await;
+        world.sleep(self.start_time.saturating_sub(world.get_time())).await;
         while self.cluster.is_workload_running() {
             let peer = world.generate_choice(world.generate_choice(&[&peers, &self.cluster.client_peers]));
             self.disk_losses.create_backup(peer);
@@ -142,7 +149,7 @@ impl FaultInjector {
             self.cluster.checker.add_count(if is_disk_loss { "old or empty disks" } else { "other faults" }, 1);
             let injector = self.clone();
             self.cluster.world.spawn(async move {
-                let is_long = matches!(fault, Fault::StaleMinority);
+                let is_long = matches!(fault, Fault::StaleMinority | Fault::SiteOutage);
                 injector
                     .cluster
                     .sleep_paces(if is_long { STALE_MINORITY_DURATION } else { injector.fault_duration })
@@ -193,6 +200,15 @@ impl FaultInjector {
             }
             Fault::Isolation => world.isolate_peer(peer),
             Fault::Partition => world.partition_network(first_side, second_side),
+            Fault::SiteOutage | Fault::SitePowerLoss => {
+                let topology = cluster.plan.topology;
+                let (site_peers, others): (Vec<_>, Vec<_>) =
+                    peers.iter().partition(|&&other| topology.get_site(other) == topology.get_site(peer));
+                match fault {
+                    Fault::SiteOutage => world.partition_network(&site_peers, &others),
+                    _ => site_peers.iter().for_each(|&peer| cluster.stop_peer(peer, World::cut_power)),
+                }
+            }
             Fault::StaleMinority if !self.stale_minority.lock().is_empty() => return false,
             Fault::StaleMinority => {
                 let mut servers = world.generate_sample(&cluster.plan.topology.list_servers(), 2);
@@ -223,11 +239,11 @@ impl FaultInjector {
         let world = &self.cluster.world;
         match fault {
             Fault::Crash | Fault::OldDisk | Fault::EmptyDisk => self.restart_peer(peer),
-            Fault::PowerLossEverywhere => {
+            Fault::PowerLossEverywhere | Fault::SitePowerLoss => {
                 self.cluster.plan.topology.list_peers().into_iter().for_each(|peer| self.restart_peer(peer));
             }
             Fault::Pause | Fault::Suspend | Fault::Freeze => world.resume_peer(peer),
-            Fault::Isolation | Fault::Partition | Fault::OneWayPartition => world.heal_network(),
+            Fault::Isolation | Fault::Partition | Fault::OneWayPartition | Fault::SiteOutage => world.heal_network(),
             Fault::StaleMinority => self.stale_minority.lock().clear(),
             // Nothing may depend on right clocks, so they stay wrong.
             Fault::ClockSkew => {}
@@ -247,7 +263,7 @@ impl FaultInjector {
             self.cluster.start_peer(peer);
             self.disk_losses.watch_recovery(peer);
             // A read is most likely to go backward just after a start.
-            let client = Client { cluster: self.cluster.clone(), peer, timeout: self.cluster.plan.pace * 4 };
+            let client = Client { timeout: self.cluster.plan.pace * 4, ..create_client(&self.cluster, peer) };
             self.cluster.world.spawn(client.read_all_files());
         }
     }
@@ -260,7 +276,13 @@ impl FaultInjector {
         self.cluster.world.set_network_faults(NetworkFaults::default());
         let Plan { profile, topology, .. } = self.cluster.plan;
         for peer in topology.list_peers() {
-            profile.timed_faults.iter().chain(profile.triggered_faults).for_each(|&fault| self.end_fault(fault, peer));
+            let site_faults = SITE_FAULTS.iter().filter(|_| self.cluster.has_homes());
+            profile
+                .timed_faults
+                .iter()
+                .chain(profile.triggered_faults)
+                .chain(site_faults)
+                .for_each(|&fault| self.end_fault(fault, peer));
         }
     }
 }

@@ -9,7 +9,7 @@ use futures::FutureExt;
 use futures::future::{RemoteHandle, join, join_all};
 use meshdrive_consensus::membership::Ticket;
 use meshdrive_consensus::paxos::{CommitRequest, Draft, LeaseClaim};
-use meshdrive_core::ids::{PeerId, RequestId};
+use meshdrive_core::ids::{PeerId, RequestId, SiteId};
 use meshdrive_core::interface::{ChangeOptions, DriveError, DriveResult, InvitationRequest, RemovalRequest};
 use meshdrive_core::record::{LogId, RecordKind};
 use meshdrive_core::roster::{AcceptorSet, PeerKind, Role, Roster, Shard};
@@ -19,6 +19,7 @@ use parking_lot::Mutex;
 use crate::Services;
 use crate::checker::ensure;
 use crate::cluster::Cluster;
+use crate::homes::{VOLUME_NAMES, change_home};
 use crate::plan::{ADMIN_PEER, MIN_SERVER_COUNT, get_peer_name};
 use crate::profile::Change;
 use crate::random::Distributions;
@@ -49,6 +50,7 @@ impl Administrator {
             demotions: Mutex::default(),
         });
         let mix = world.generate_mix(cluster.plan.profile.changes);
+        let home_change_count = if cluster.has_homes() { world.generate_choice(&[0, 1, 1, 2]) } else { 0 };
         let changes =
             (0..world.generate_choice(cluster.plan.profile.change_counts)).map(|_| world.generate_choice(&mix));
         let begin_task = |change: Option<Change>| -> RemoteHandle<()> {
@@ -64,6 +66,7 @@ impl Administrator {
             world.spawn(task);
             handle
         };
+        let changes = changes.chain(std::iter::repeat_n(Change::PlaceHome, home_change_count));
         join_all(changes.map(Some).chain([None]).map(begin_task).collect::<Vec<_>>())
     }
 
@@ -75,6 +78,11 @@ impl Administrator {
         tracing::info!(?change, %peer, "change begins");
         match change {
             Change::ReplaceAcceptors => self.replace_acceptors().await,
+            Change::PlaceHome => {
+                let (name, site) = (world.generate_choice(&VOLUME_NAMES), SiteId(topology.get_site(peer)));
+                self.repeat_until_success(move |services| change_home(services, name, site)).await;
+                self.cluster.checker.add_count("creations and moves of homes", 1);
+            }
             Change::Join => self.enrol_peer().await,
             Change::RemovePeer if self.reserve_servers(&[peer]) => {
                 self.remove_peers(
@@ -259,6 +267,7 @@ impl Administrator {
             let result = services.consensus.proposer.commit_with(request, |context| {
                 let idle_shards =
                     context.roster.iterate_shards().filter(|(_, shard)| shard.get_active_sets().len() == 1);
+                let idle_shards = idle_shards.filter(|&(id, _)| context.roster.get_home_site(id).is_none());
                 let shards = idle_shards.filter(|_| cluster.world.generate_bool(0.7));
                 let sets: Vec<_> =
                     shards.map(|(id, shard)| (id, generate_acceptor_set(&cluster, &context.roster, shard))).collect();

@@ -14,12 +14,14 @@ use futures::future::{RemoteHandle, join_all};
 use meshdrive_core::ids::PeerId;
 use meshdrive_core::interface::Consistency;
 use meshdrive_core::path::DrivePath;
+use meshdrive_core::volumes::Volume;
 
 pub use self::administration::Administrator;
 pub use self::cutovers::watch_cutovers;
 pub use self::writes::{Target, Write};
 use crate::Services;
 use crate::cluster::Cluster;
+use crate::healing::create_client;
 use crate::profile::Operation;
 use crate::random::Distributions;
 
@@ -35,6 +37,8 @@ pub struct Client {
     pub cluster: Arc<Cluster>,
     pub peer: PeerId,
     pub timeout: Duration,
+    /// The volume's directory with a slash, or nothing. All paths of this client begin with it.
+    pub prefix: String,
 }
 
 /// Begins operations at random times, without waiting for earlier ones, until the workload's deadline. The result
@@ -48,8 +52,13 @@ pub async fn run_clients(cluster: &Arc<Cluster>) -> impl Future<Output = Vec<()>
     let mut operations: Vec<RemoteHandle<()>> = Vec::new();
     while cluster.is_workload_running() {
         let timeout = (plan.pace + plan.latency * 2) * world.generate_choice(&[1, 4, 16, 16]);
-        let client = Client { cluster: cluster.clone(), peer: world.generate_choice(&cluster.client_peers), timeout };
-        let lacks_large_file = plan.profile.has_large_file && cluster.checker.lock_model().list_file_keys().is_empty();
+        let mut client = Client { timeout, ..create_client(cluster, world.generate_choice(&cluster.client_peers)) };
+        if let volumes @ [_, ..] = &Vec::from_iter(cluster.find_newest_roster().iterate_volumes().map(Some))[..] {
+            // The first home gets most operations, so that they still conflict.
+            let volumes = [volumes, &[None], &[volumes[0]; 4]].concat();
+            client = client.in_volume(world.generate_choice(&volumes));
+        }
+        let lacks_large_file = plan.profile.has_large_file && !cluster.checker.lock_model().has_files();
         let operation = if lacks_large_file { Operation::AppendLarge } else { world.generate_choice(&mix) };
         let (task, handle) = client.run_operation(operation, paths).remote_handle();
         world.spawn(task);
@@ -60,13 +69,22 @@ pub async fn run_clients(cluster: &Arc<Cluster>) -> impl Future<Output = Vec<()>
 }
 
 impl Client {
+    pub fn in_volume(self, volume: Option<&Volume>) -> Self {
+        Self { prefix: volume.map_or(String::new(), |volume| format!("{}/", volume.name)), ..self }
+    }
+
+    /// Returns `path` in this client's volume, unless it is there already.
+    pub fn create_target(&self, path: &str) -> Target {
+        Target::new(&format!("{}{}", self.prefix, path.strip_prefix(&self.prefix).unwrap_or(path)))
+    }
+
     async fn run_operation(self, operation: Operation, paths: &'static [&'static str]) {
         let world = &self.cluster.world;
         let path = world.generate_choice(paths);
         let distinct_paths = world.generate_sample(&FILE_PATHS[..paths.len().max(2)], world.generate_range(2..=3));
         let write = match operation {
-            Operation::Append => Write::Append(Target::new(path)),
-            Operation::AppendLarge => Write::AppendLarge(Target::new(path)),
+            Operation::Append => Write::Append(self.create_target(path)),
+            Operation::AppendLarge => Write::AppendLarge(self.create_target(path)),
             Operation::AppendInBatch => return self.append_in_batch(path).await,
             Operation::Overwrite => Write::Replace(self.read_target(path).await),
             Operation::Patch => {
@@ -104,7 +122,7 @@ impl Client {
         let Cluster { world, client_peers, .. } = &*self.cluster;
         let authors = (0..world.generate_range(2..=6))
             .map(|_| Self { peer: world.generate_choice(client_peers), ..self.clone() });
-        join_all(authors.map(async |author| author.submit_write(Write::Append(Target::new(path))).await)).await;
+        join_all(authors.map(async |author| author.submit_write(Write::Append(self.create_target(path))).await)).await;
     }
 
     /// Saves many files at once, and last `paths`, which other operations use too. A rival takes some of the same slots.
@@ -119,8 +137,8 @@ impl Client {
         let rival_paths = paths.iter().rev().filter(|_| world.generate_bool(0.1));
         let saves = paths.iter().map(|path| (self, path)).chain(rival_paths.map(|path| (&rival, path)));
         let saves = saves.map(|(client, path)| match world.generate_bool(0.5) {
-            true => client.submit_write(Write::Append(Target::new(path))),
-            false => client.submit_write(Write::Replace(Target::new(path))),
+            true => client.submit_write(Write::Append(self.create_target(path))),
+            false => client.submit_write(Write::Replace(self.create_target(path))),
         });
         join_all(Vec::from_iter(saves)).await;
     }
@@ -137,7 +155,7 @@ impl Client {
         tracing::info!(peer = %self.peer, is_removal, ?result, "pin change");
     }
 
-    async fn plan_move(&self, source: &str, destination: &str) -> Write {
+    pub async fn plan_move(&self, source: &str, destination: &str) -> Write {
         Write::Move { source: self.read_target(source).await, destination: self.read_target(destination).await }
     }
 
@@ -148,7 +166,7 @@ impl Client {
         let changes = [(self, "x", "y/z"), (&rival, "y", "x/z")].map(async |(client, source, destination)| {
             let directory = client.read_target(world.generate_choice(&DIRECTORY_PATHS)).await;
             let write = match world.generate_range(0..6) {
-                0 => Write::Append(Target::new(world.generate_choice(&NESTED_FILE_PATHS))),
+                0 => Write::Append(self.create_target(world.generate_choice(&NESTED_FILE_PATHS))),
                 _ if directory.base.is_none() => Write::CreateDirectory(directory),
                 1 => Write::RemoveDirectory(directory),
                 2 => client.plan_move(directory.path.as_str(), world.generate_choice(&DIRECTORY_PATHS)).await,
@@ -168,14 +186,14 @@ impl Client {
             let client =
                 Self { peer: world.generate_choice(&[self.peer, world.generate_choice(client_peers)]), ..self.clone() };
             let write = match world.generate_range(0..10) {
-                0 => Write::Append(Target::new(&generate_path(&["", "/m"]))),
+                0 => Write::Append(self.create_target(&generate_path(&["", "/m"]))),
                 1 => client.plan_move(world.generate_choice(&DIRECTORY_PATHS), &generate_path(&["", "/m"])).await,
                 2 => {
                     self.cluster.sleep_paces(0.3).await;
-                    Write::RemoveDirectory(Target::new(&generate_path(&["", "/m", "/m/o"])))
+                    Write::RemoveDirectory(self.create_target(&generate_path(&["", "/m", "/m/o"])))
                 }
-                3 | 4 => Write::Replace(Target::new(&generate_path(&["/f", "/m/f", "/m/o/f"]))),
-                _ => Write::Append(Target::new(&generate_path(&["/f", "/m/f", "/m/g", "/m/o/f"]))),
+                3 | 4 => Write::Replace(self.create_target(&generate_path(&["/f", "/m/f", "/m/o/f"]))),
+                _ => Write::Append(self.create_target(&generate_path(&["/f", "/m/f", "/m/g", "/m/o/f"]))),
             };
             client.submit_write(write).await
         });

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use futures::future::{join, join_all};
 use meshdrive_core::interface::WriteOptions;
 
-use super::{Client, Target, Write};
+use super::{Client, Write};
 use crate::Services;
 use crate::checker::CallStart;
 use crate::random::Distributions;
@@ -30,14 +30,14 @@ impl Client {
             2 => {
                 other.mark_directory(self.cluster.world.generate_choice(&ROTATED_DIRECTORIES)).await;
                 let path = self.cluster.world.generate_choice(&ROTATED_FILES);
-                _ = self.submit_write(Write::Append(Target::new(path))).await;
+                _ = self.submit_write(Write::Append(self.create_target(path))).await;
             }
             _ => self.save_beside_move(&other).await,
         }
     }
 
     pub async fn mark_directory(&self, path: &str) {
-        let (path, timeout) = (Target::new(path).path, self.timeout);
+        let (path, timeout) = (self.create_target(path).path, self.timeout);
         let mark = async move |services: Arc<Services>| services.namespace.mark_directory(&path, timeout).await;
         if let Some(Ok(mark)) = self.cluster.run_on_peer(self.peer, mark).await {
             self.cluster.checker.lock_model().add_mark(mark);
@@ -46,19 +46,19 @@ impl Client {
 
     /// Has `remover` remove a directory that this client has just emptied, and move another one to its name.
     async fn write_after_replacement(&self, remover: &Self) {
-        _ = remover.submit_write(Write::CreateDirectory(Target::new("q"))).await;
-        _ = self.submit_write(Write::Append(Target::new("s/f"))).await;
+        _ = remover.submit_write(Write::CreateDirectory(self.create_target("q"))).await;
+        _ = self.submit_write(Write::Append(self.create_target("s/f"))).await;
         _ = self.submit_write(Write::Delete(self.read_target("s/f").await)).await;
-        if remover.submit_write(Write::RemoveDirectory(Target::new("s"))).await.is_ok() {
+        if remover.submit_write(Write::RemoveDirectory(self.create_target("s"))).await.is_ok() {
             _ = remover.submit_write(remover.plan_move("q", "s").await).await;
-            _ = self.submit_write(Write::Append(Target::new("s/f"))).await;
+            _ = self.submit_write(Write::Append(self.create_target("s/f"))).await;
         }
     }
 
     /// Acquires or renews a lease before and after `mover` has moved its directory.
     async fn lease_beside_move(&self, mover: &Self) {
         let (world, timeout, ttl) = (&self.cluster.world, self.timeout, self.cluster.plan.pace * 3);
-        let path = Target::new(world.generate_choice(&ROTATED_FILES)).path;
+        let path = self.create_target(world.generate_choice(&ROTATED_FILES)).path;
         let get_lease = async |lease_epoch: Option<u64>| {
             let (start, own_path) = (self.capture_start(), path.clone());
             let call = async move |services: Arc<Services>| match lease_epoch {
@@ -93,12 +93,12 @@ impl Client {
         let write = match world.generate_range(0..8) {
             _ if target.base.is_none() => Write::Replace(target),
             0 => Write::Replace(target),
-            1 => Write::Touch(Target::new(paths[0])),
+            1 => Write::Touch(self.create_target(paths[0])),
             2 => Write::Delete(target),
             3 => Write::FileSet(vec![other, target]),
             4 => Write::Move { source: target, destination: other },
             5 => Write::Patch(0, target),
-            _ => Write::Append(Target::new(paths[0])),
+            _ => Write::Append(self.create_target(paths[0])),
         };
         let directory_move = mover.rotate_directory();
         match world.generate_range(0..3) {
@@ -121,7 +121,7 @@ impl Client {
         let paths = world.generate_sample(&RENAMED_FILES, world.generate_range(2..=5));
         for pair in paths.windows(2).take_while(|_| self.cluster.is_workload_running()) {
             if world.generate_bool(0.2) || self.read_target(pair[0]).await.base.is_none() {
-                _ = self.submit_write(Write::Append(Target::new(pair[0]))).await;
+                _ = self.submit_write(Write::Append(self.create_target(pair[0]))).await;
             }
             _ = self.submit_write(self.plan_move(pair[0], pair[1]).await).await;
         }

@@ -37,7 +37,7 @@ impl Client {
 
     /// Returns `path` with the version that this peer shows, if any.
     pub async fn read_target(&self, path: &str) -> Target {
-        let (target, policy) = (Target::new(path), ReadPolicy::new(self.generate_consistency(), self.timeout));
+        let (target, policy) = (self.create_target(path), ReadPolicy::new(self.generate_consistency(), self.timeout));
         let path = target.path.clone();
         let base = self.run_read(async move |services, checker| {
             let start = checker.lock_model().begin_read(&services.environment, policy);
@@ -165,11 +165,11 @@ impl Client {
 
     /// Like [`Self::watch_events`], for the versions below a prefix.
     pub(super) async fn watch_prefix(&self) {
-        let (peer, prefix) = (self.peer, self.cluster.world.generate_choice(&EVENT_PREFIXES));
+        let (peer, prefix) = (self.peer, self.prefix.clone() + self.cluster.world.generate_choice(&EVENT_PREFIXES));
         self.run_read(async move |services, checker| {
-            let mut events = services.namespace.subscribe_events(prefix).await.ok()?;
+            let mut events = services.namespace.subscribe_events(&prefix).await.ok()?;
             tracing::info!(prefix, "watch begins");
-            let stream = checker.lock_model().begin_stream(peer, Some(prefix));
+            let stream = checker.lock_model().begin_stream(peer, Some(prefix.clone()));
             services.environment.spawn(async move {
                 while let Some(Ok(event)) = events.next().await {
                     tracing::info!(prefix, %event.path, event.version, "event");

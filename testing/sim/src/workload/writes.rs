@@ -226,7 +226,8 @@ impl Client {
         checker.lock_model().begin_request(request_id, write.get_preconditions(), effect.clone());
         let start = Arc::new(self.capture_start());
         checker.lock_model().add_request_path(request_id, (*start).clone(), write.get_primary_target().path.clone());
-        let has_fixed_log = FILE_PATHS.contains(&write.get_primary_target().path.as_str());
+        let has_fixed_log =
+            FILE_PATHS.iter().any(|path| self.create_target(path).path == write.get_primary_target().path);
         let (write, mut client) = (Arc::new(write), self.clone());
         let (mut may_be_applied, mut result) = (false, Ok(()));
         for call_count in 1..=max_call_count {
@@ -289,8 +290,8 @@ impl Client {
     pub(super) async fn write_under_lease(&self, path: &'static str) {
         let (cluster, timeout) = (&self.cluster, self.timeout);
         let ttl = cluster.plan.pace * cluster.world.generate_choice(&[1, 3, 8]);
+        let target = self.create_target(path);
         let acquire = async move |services: Arc<Services>| {
-            let target = Target::new(path);
             let (namespace, options) = (&services.namespace, target.build_options(None, timeout));
             let file_key =
                 namespace.begin_write(&target.path, BaseRule::Optional, options.clone()).await?.get_file_key();
@@ -301,7 +302,7 @@ impl Client {
         for index in 0..cluster.world.generate_range(1..=4) {
             cluster.sleep_paces(0.5).await;
             // A step after the release uses an ended lease.
-            let target = Target { lease_epoch: Some(epoch), releases_lease: index == 2, ..Target::new(path) };
+            let target = Target { lease_epoch: Some(epoch), releases_lease: index == 2, ..self.create_target(path) };
             if cluster.world.generate_bool(0.6) {
                 let _ = self.submit_write(Write::Append(target)).await;
                 continue;

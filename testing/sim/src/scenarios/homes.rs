@@ -1,0 +1,335 @@
+//! The content of a home: where it is stored, how it leaves the site, and what continues without that site.
+
+use std::collections::BTreeMap;
+
+use futures::TryStreamExt;
+use meshdrive_blocks::repair::HomeReport;
+use meshdrive_core::content::{StripeSet, TreeRoot};
+use meshdrive_core::environment::UplinkState;
+use meshdrive_core::ids::{FileKey, SiteId};
+use meshdrive_core::interface::{Drive, FileSetPart, PartChange, ReadOptions, RecoveryRequest, RollbackInfo};
+use parking_lot::Mutex;
+
+use super::slow_uplinks::generate_body;
+use super::*;
+use crate::homes::{create_home, list_site_servers};
+
+const HOME_SITE: SiteId = SiteId(1);
+const OTHER_SITE: SiteId = SiteId(2);
+/// Each of the 3 sites has 4 servers and a laptop.
+const WRITER: PeerId = PeerId(13);
+const READER: PeerId = PeerId(14);
+const REPAIR_DELAY: Duration = Duration::from_secs(10);
+const SLOW_BYTES_PER_SECOND: u64 = 400_000;
+/// A shorter message has no content, and overtakes the uplink's queue.
+const MIN_CONTENT_BYTES: usize = 4000;
+const SHORT_LENGTH: usize = 100;
+const LONG_LENGTH: usize = 20_000;
+
+struct HomeDrive {
+    simulation: Simulation,
+    cluster: Arc<Cluster>,
+}
+
+impl HomeDrive {
+    fn start(retention_seconds: u64) -> Self {
+        let (simulation, repair_delay_seconds) = (Simulation::new(1), REPAIR_DELAY.as_secs());
+        let (chunk_size, cache_sizes) = (1 << 17, &CACHE_SIZES[1..]);
+        let topology = Topology { laptop_count: 3, retention_seconds, repair_delay_seconds, ..build_topology(12, 1) };
+        let plan = build_plan(Topology { chunk_size, cache_sizes, ..topology });
+        let (cluster, _) = Cluster::start_for_restores(simulation.get_world(), plan);
+        separate_sites(&simulation, &cluster);
+        simulation.block_on(create_home(&cluster.get_services(SERVER).unwrap(), "camp", HOME_SITE)).unwrap();
+        simulation.run_for(DEFAULT_TIMEOUT);
+        Self { simulation, cluster }
+    }
+
+    fn get_services(&self, peer: PeerId) -> Arc<crate::Services> {
+        self.cluster.get_services(peer).unwrap()
+    }
+
+    fn partition_peers(&self, site: SiteId) -> (Vec<PeerId>, Vec<PeerId>) {
+        let topology = self.cluster.plan.topology;
+        topology.list_peers().into_iter().partition(|&peer| topology.get_site(peer) == site.0)
+    }
+
+    async fn build_part(&self, name: &str, length: usize) -> (FileSetPart, Bytes) {
+        let (path, body) =
+            (parse_path(&format!("camp/{name}")), generate_body(self.simulation.generate_range(1..u64::MAX), length));
+        let base = self.get_services(WRITER).namespace.read_newest_at_path(&path, DEFAULT_TIMEOUT).await.unwrap();
+        let base_etag = base.filter(|base| base.is_file()).map(|base| base.get_etag());
+        let (attributes, change) = (Default::default(), PartChange::Replace);
+        (FileSetPart { path, base_etag, lease_epoch: None, attributes, change, body: body.clone().into() }, body)
+    }
+
+    async fn save_file(&self, name: &str, length: usize) -> Bytes {
+        let (FileSetPart { path, base_etag, body, .. }, bytes) = self.build_part(name, length).await;
+        let options = WriteOptions { base_etag, ..WriteOptions::default() };
+        self.get_services(WRITER).write_file(&path, WriteMode::Replace, body, options).await.unwrap();
+        bytes
+    }
+
+    async fn save_file_set(&self, files: [(&str, usize); 2]) -> Vec<Bytes> {
+        let parts = join_all(files.map(|(name, length)| self.build_part(name, length))).await;
+        let (parts, bodies): (Vec<_>, _) = parts.into_iter().unzip();
+        let parts = stream::iter(parts).map(Ok).boxed();
+        self.get_services(WRITER).saver.save_file_set(parts, WriteOptions::default()).await.unwrap();
+        bodies
+    }
+
+    async fn move_file(&self, source: &str, destination: &str) {
+        let ((from, _), (to, _)) = (self.build_part(source, 0).await, self.build_part(destination, 0).await);
+        let (from_etag, to_etag) = (from.base_etag, to.base_etag);
+        let request = MoveRequest { from: from.path, to: to.path, from_etag, to_etag, ..MoveRequest::default() };
+        self.get_services(WRITER).move_entry(request, WriteOptions::default()).await.unwrap();
+    }
+
+    async fn read_file(&self, name: &str, options: ReadOptions) -> DriveResult<Bytes> {
+        let reader = self.get_services(READER).open_file(&parse_path(&format!("camp/{name}")), options).await?;
+        Ok(reader.read_range(0..u64::MAX, DEFAULT_TIMEOUT).await?.try_collect::<Vec<_>>().await?.concat().into())
+    }
+
+    fn find_tree(&self, name: &str) -> (FileKey, TreeRoot) {
+        let (services, path) = (self.get_services(WRITER), parse_path(&format!("camp/{name}")));
+        let version = self.simulation.block_on(services.namespace.read_newest_at_path(&path, DEFAULT_TIMEOUT));
+        let version = version.unwrap().unwrap();
+        (version.file_key, version.entry.content.unwrap().root)
+    }
+
+    /// Counts the synced copies of `tree` at `site`, and at the other sites.
+    fn count_copies(&self, site: SiteId, (file_key, root): (FileKey, TreeRoot)) -> [usize; 2] {
+        let ((inside, outside), model) = (self.partition_peers(site), self.cluster.checker.lock_model());
+        let find_copy = |peer| (peer, model.find_held_stripes(peer, file_key, root));
+        let list_copies =
+            |peers: Vec<PeerId>| -> Vec<(PeerId, StripeSet)> { peers.into_iter().map(find_copy).collect() };
+        [inside, outside].map(|peers| crate::checker::count_copies(&list_copies(peers)))
+    }
+
+    fn fetch_report(&self, peer: PeerId) -> Option<HomeReport> {
+        self.simulation.block_on(self.get_services(peer).repair.survey_replicas()).homes.into_values().next()
+    }
+
+    fn list_problems(&self, peer: PeerId) -> Vec<String> {
+        let problems = self.simulation.block_on(self.get_services(peer).repair.list_problems());
+        problems.into_iter().map(|problem| problem.code).collect()
+    }
+
+    /// Gives the content messages that pass `is_limited` one slow link, and returns the count of their bytes.
+    fn limit_link(&self, is_limited: impl Fn(&Message) -> bool + Send + 'static) -> Arc<Mutex<usize>> {
+        let (world, byte_count, mut idle_time) =
+            (self.simulation.get_world(), Arc::<Mutex<usize>>::default(), Duration::ZERO);
+        let (shared_count, state) =
+            (byte_count.clone(), UplinkState { bytes_per_second: SLOW_BYTES_PER_SECOND, is_busy: false });
+        self.partition_peers(HOME_SITE).0.into_iter().for_each(|peer| self.simulation.set_uplink_state(peer, state));
+        self.simulation.set_message_filter(move |message| {
+            let (now, length) = (world.get_time(), message.payload.len());
+            if !has_content(message) || !is_limited(message) {
+                return Verdict::Deliver;
+            }
+            *shared_count.lock() += length;
+            idle_time = idle_time.max(now) + Duration::from_secs_f64(length as f64 / SLOW_BYTES_PER_SECOND as f64);
+            Verdict::Delay(idle_time - now)
+        });
+        byte_count
+    }
+
+    #[track_caller]
+    fn run_until(&self, condition: impl Fn() -> bool) {
+        let deadline = self.simulation.get_time() + REPAIR_DELAY * 12;
+        while !condition() {
+            assert!(self.simulation.get_time() < deadline, "the condition does not hold in time");
+            self.simulation.run_for(Duration::from_millis(200));
+        }
+    }
+}
+
+fn is_at_site(peer: PeerId, site: SiteId) -> bool {
+    peer.0 % 3 == u32::from(site.0)
+}
+
+fn leaves_home(message: &Message) -> bool {
+    is_at_site(message.source, HOME_SITE) && !is_at_site(message.destination, HOME_SITE)
+}
+
+fn has_content(message: &Message) -> bool {
+    let methods = [
+        Method::STORE_OBJECT,
+        Method::PUSH_OBJECTS,
+        Method::FETCH_OBJECTS,
+        Method::REQUEST_RECEIPT,
+        Method::SEND_FRAGMENT,
+    ];
+    methods.contains(&message.method) && message.payload.len() >= MIN_CONTENT_BYTES
+}
+
+#[test]
+fn save_takes_no_round_trip_and_reaches_another_site_in_half_of_one() {
+    let drive = HomeDrive::start(LONG_RETENTION_SECONDS);
+    drive.simulation.block_on(async {
+        drive.save_file("directory/first", SHORT_LENGTH).await;
+        drive.read_file("directory/first", ReadOptions { min_version: 1, ..ReadOptions::default() }).await.unwrap();
+        for index in 0..8 {
+            drive.simulation.sleep(ROUND_TRIP * 4).await;
+            let (name, start_time) = (format!("directory/{index}"), drive.simulation.get_time());
+            let body = drive.save_file(&name, 64 << 10).await;
+            assert!(drive.simulation.get_time() - start_time < ROUND_TRIP / 6);
+            assert_eq!(
+                drive.read_file(&name, ReadOptions { min_version: 1, ..ReadOptions::default() }).await,
+                Ok(body)
+            );
+            assert!(drive.simulation.get_time() - start_time < ROUND_TRIP * 3 / 4);
+        }
+    });
+}
+
+#[test]
+fn content_leaves_a_slow_site_once_and_small_files_first() {
+    let drive = HomeDrive::start(LONG_RETENTION_SECONDS);
+    let sent_bytes = drive.limit_link(leaves_home);
+    let lengths = [vec![6_000_000, 700_000], vec![9000; 60]].concat();
+    let start_time = drive.simulation.get_time();
+    for (index, &length) in lengths.iter().enumerate() {
+        drive.simulation.block_on(drive.save_file(&index.to_string(), length));
+    }
+    assert!(drive.simulation.get_time() - start_time < Duration::from_secs(1));
+    let trees = Vec::from_iter((0..lengths.len()).map(|index| drive.find_tree(&index.to_string())));
+    drive.run_until(|| trees[1..].iter().all(|&tree| drive.count_copies(HOME_SITE, tree)[1] == 1));
+    assert!(drive.fetch_report(READER).unwrap().single_site_bytes > 3_000_000);
+    drive.run_until(|| trees.iter().all(|&tree| drive.count_copies(HOME_SITE, tree) == [3, 1]));
+    assert_eq!(drive.fetch_report(READER).unwrap().single_site_bytes, 0);
+    // Neither a move nor an append sends the file again.
+    drive.simulation.block_on(drive.move_file("0", "archive/0"));
+    drive.simulation.block_on(append_body(&drive.cluster, WRITER, "camp/archive/0", WriteOptions::default())).unwrap();
+    let tree = drive.find_tree("archive/0");
+    drive.run_until(|| drive.count_copies(HOME_SITE, tree)[1] == 1);
+    let copy_count = *sent_bytes.lock() as f64 / lengths.iter().sum::<usize>() as f64;
+    assert!((1.0..1.05).contains(&copy_count), "{copy_count} copies have left the site");
+}
+
+#[test]
+fn home_that_is_cut_off_repairs_and_collects_and_the_other_sites_leave_it_alone() {
+    let drive = HomeDrive::start(5);
+    drive.simulation.block_on(drive.save_file("file", LONG_LENGTH));
+    let first_tree = drive.find_tree("file");
+    drive.run_until(|| drive.count_copies(HOME_SITE, first_tree) == [3, 1]);
+    let (inside, outside) = drive.partition_peers(HOME_SITE);
+    drive.simulation.partition_network(&inside, &outside);
+    drive.simulation.run_for(REPAIR_DELAY);
+    drive.simulation.block_on(drive.save_file("file", LONG_LENGTH));
+    let tree = drive.find_tree("file");
+    let servers = list_site_servers(&drive.cluster.find_newest_roster(), HOME_SITE);
+    for &server in &servers[..2] {
+        drive.cluster.restore_backup(server, None, false);
+        drive.cluster.start_peer(server);
+        drive.simulation.run_for(REPAIR_DELAY);
+    }
+    drive.run_until(|| {
+        drive.count_copies(HOME_SITE, first_tree) == [0, 1] && drive.count_copies(HOME_SITE, tree)[0] >= 3
+    });
+    let report = drive.fetch_report(WRITER).unwrap();
+    assert!((LONG_LENGTH..LONG_LENGTH * 11 / 10).contains(&(report.single_site_bytes as usize)), "{report:?}");
+    assert!(report.oldest_single_site_age >= REPAIR_DELAY * 2, "{report:?}");
+    assert!(drive.list_problems(WRITER).contains(&"single_site_content".to_owned()));
+    assert_eq!((drive.fetch_report(READER), drive.list_problems(READER)), (None, Vec::new()));
+    drive.simulation.heal_network();
+    // Two holders may each have replaced a lost copy, without learning of the other replacement.
+    drive
+        .run_until(|| matches!([first_tree, tree].map(|tree| drive.count_copies(HOME_SITE, tree)), [[0, 0], [3.., 1]]));
+}
+
+#[test]
+fn content_enters_the_new_site_of_a_home_once() {
+    let drive = HomeDrive::start(LONG_RETENTION_SECONDS);
+    let (lengths, mut trees) = ([LONG_LENGTH, LONG_LENGTH, 500_000, 5_000_000], Vec::new());
+    for (name, length) in ["a", "a", "b", "c"].into_iter().zip(lengths) {
+        // No push gives the new site a copy.
+        deliver_only(&drive.simulation, |message| message.method != Method::PUSH_OBJECTS);
+        drive.simulation.block_on(drive.save_file(name, length));
+        trees.push(drive.find_tree(name));
+    }
+    drive.simulation.run_for(REPAIR_DELAY * 2);
+    let has_no_copy = |&site: &SiteId| drive.count_copies(site, trees[3])[0] == 0;
+    let site = [SiteId(0), OTHER_SITE].into_iter().find(has_no_copy).unwrap();
+    let received_bytes =
+        drive.limit_link(move |message| is_at_site(message.destination, site) && !is_at_site(message.source, site));
+    let (admin, site_name) =
+        (drive.get_services(SERVER), &drive.cluster.find_newest_roster().sites[site.0 as usize].name);
+    drive.simulation.block_on(admin.membership.move_home("camp", site_name, DEFAULT_TIMEOUT.into())).unwrap();
+    drive.run_until(|| drive.fetch_report(SERVER).is_some_and(|report| report.incomplete_version_count == Some(0)));
+    assert!(trees.iter().all(|&tree| drive.count_copies(site, tree)[0] >= 3));
+    let copy_count = *received_bytes.lock() as f64 / lengths.iter().sum::<usize>() as f64;
+    assert!((1.0..1.2).contains(&copy_count), "{copy_count} copies have entered the site");
+    drive.run_until(|| trees[1..].iter().all(|&tree| drive.count_copies(site, tree) == [3, 1]));
+}
+
+/// Has the admin recover the drive without the home's site, and returns the files that it rolls back.
+fn recover_without_home_site(drive: &HomeDrive) -> BTreeMap<String, RollbackInfo> {
+    let servers = list_site_servers(&drive.cluster.find_newest_roster(), HOME_SITE);
+    drive.partition_peers(HOME_SITE).0.into_iter().for_each(|peer| drive.cluster.decommission_peer(peer));
+    drive.simulation.run_for(REPAIR_DELAY * 2);
+    let request = RecoveryRequest { lost_servers: servers.into_iter().map(get_peer_name).collect() };
+    drive.simulation.block_on(drive.get_services(SERVER).membership.recover_drive(request, REPAIR_DELAY * 6)).unwrap();
+    drive.simulation.run_for(REPAIR_DELAY * 2);
+    roll_back_files(drive)
+}
+
+fn roll_back_files(drive: &HomeDrive) -> BTreeMap<String, RollbackInfo> {
+    let (admin, mut files, mut next_cursor) = (drive.get_services(SERVER), BTreeMap::new(), Some(None));
+    while let Some(cursor) = next_cursor {
+        let page = drive.simulation.block_on(admin.resaver.roll_back_files(&admin.repair, cursor)).unwrap();
+        files.extend(page.files.into_iter().map(|file| (file.path.as_str()["camp/".len()..].to_owned(), file)));
+        next_cursor = page.next_cursor.map(Some);
+    }
+    assert!(files.values().all(|file| file.error.is_none()), "{files:?}");
+    files
+}
+
+#[test]
+#[ignore = "a recovered home begins no epoch yet"]
+fn files_of_a_destroyed_site_continue_from_whole_transactions_that_have_left_it() {
+    // The versions that have left expire meanwhile.
+    let drive = HomeDrive::start(5);
+    let (simulation, pause) = (&drive.simulation, || drive.simulation.sleep(Duration::from_secs(3)));
+    let expected = simulation.block_on(async {
+        let mut expected = BTreeMap::new();
+        for name in ["edited", "renamed", "replaced"] {
+            expected.insert(name, Some(drive.save_file(name, LONG_LENGTH).await));
+        }
+        let set = drive.save_file_set([("short", SHORT_LENGTH), ("long", LONG_LENGTH)]).await;
+        expected.extend(["short", "long"].into_iter().zip(set.into_iter().map(Some)));
+        pause().await;
+        // From now on, only short files leave.
+        deliver_only(simulation, |message| !(leaves_home(message) && has_content(message)));
+        drive.save_file("edited", LONG_LENGTH).await;
+        drive.save_file("new", LONG_LENGTH).await;
+        drive.save_file_set([("short", SHORT_LENGTH), ("long", LONG_LENGTH)]).await;
+        drive.save_file_set([("new-short", SHORT_LENGTH), ("new-long", LONG_LENGTH)]).await;
+        pause().await;
+        // No head shows the incomplete transaction any more.
+        drive.save_file("short", SHORT_LENGTH).await;
+        drive.save_file("long", LONG_LENGTH).await;
+        // A save by rename is whole, although the next file under the temporary name is lost.
+        expected.insert("replaced", Some(drive.save_file("temporary", SHORT_LENGTH).await));
+        drive.move_file("temporary", "replaced").await;
+        drive.save_file("temporary", LONG_LENGTH).await;
+        simulation.sleep(REPAIR_DELAY * 6).await;
+        deliver_only(simulation, |message| message.method != Method::COPY_REPLICA && !has_content(message));
+        drive.move_file("renamed", "destination").await;
+        pause().await;
+        expected.extend(["new-short", "new-long", "destination"].map(|name| (name, None)));
+        expected
+    });
+    drive.partition_peers(HOME_SITE).0.into_iter().for_each(|peer| drive.cluster.stop_peer(peer, World::cut_power));
+    simulation.clear_message_filter();
+    let files = recover_without_home_site(&drive);
+    let expected_names = ["destination", "edited", "long", "new-long", "new-short", "renamed", "short"];
+    assert_eq!(Vec::from_iter(files.keys()), expected_names);
+    let options = ReadOptions { consistency: Consistency::Latest, ..ReadOptions::default() };
+    for (name, expected_body) in expected {
+        match simulation.block_on(drive.read_file(name, options)) {
+            Err(DriveError::NotFound { .. }) => assert_eq!(expected_body, None, "{name}"),
+            result => assert!(result.as_ref().ok() == expected_body.as_ref() && result.is_ok(), "{name}: {result:?}"),
+        }
+    }
+    assert_eq!(roll_back_files(&drive), BTreeMap::new());
+}
