@@ -1,6 +1,6 @@
 #!/bin/bash
 # Measures one binary against the speed goals in docs/performance.md, and prints one line for each. It needs root and jq.
-# Usage: benchmarks/goals.sh [BINARY [STAGE...]]    where a stage is headline, faults, kinds, loaded, events or tree
+# Usage: benchmarks/goals.sh [BINARY [STAGE...]]    where a stage is headline, faults, kinds, homes, loaded, events or tree
 # SEED seeds the load. The logs of a run that fails or panics are kept, in a directory that its line names.
 # The load generator is always this tree's release build. The fleets run one at a time, and need 32 cores.
 set -euo pipefail
@@ -34,6 +34,7 @@ run_bench() {
         [.. | objects | select(.save_to_read_ms)] as $groups
         | [$groups[] | select(.name | test($pattern))
             | "\(.name) \(.save_to_read_ms.p50 | round_ms)/\(.save_to_read_ms.p99 | round_ms)"
+                + if $name | startswith("home-") then " save \(.saved_ms.p50 | round_ms)/\(.saved_ms.p99 | round_ms)" else "" end
                 + if .name | startswith("link") then " floor \(.floor_ms.p99 | round_ms)" else "" end]
         + [$groups[] | select(.name == "any size") | "\(.failed_save_count) of \(.saved_ms.count) failed"]
         + [.slowest_kinds | select(length > 1) | "slowest 1% \(tojson)"]
@@ -75,6 +76,17 @@ run_kinds_stage() {
         --workload hot-append --size 1KiB
 }
 
+# The last two rows differ only in their homes, a third of which are at the two sites that are cut off.
+run_homes_stage() {
+    run_bench home-of-3 '1 MiB' "${small_files[@]}" --workload creates --homes 1 --save-in-home
+    run_bench home-of-4 '1 MiB' "${sites[@]}" --servers 24 --files 300 --size 64KiB --duration 15s --workload creates \
+        --homes 1 --save-in-home
+    for count in 0 30; do
+        run_bench "outage-$count-homes" during "${fleet[@]}" --files 300 --size 64KiB --duration 36s --workload creates \
+            --nat-sites 2 --homes "$count" --fault outage --victims server-4,server-5
+    done
+}
+
 # Three busy loops for each core emulate a shared machine.
 run_loaded_stage() (
     trap 'kill $(jobs -p)' EXIT
@@ -100,7 +112,7 @@ run_tree_stage() {
 }
 
 stages=("${@:2}")
-[ $# -gt 1 ] || stages=(headline faults kinds loaded events tree)
+[ $# -gt 1 ] || stages=(headline faults kinds homes loaded events tree)
 for stage in "${stages[@]}"; do
     "run_${stage}_stage"
 done

@@ -23,6 +23,7 @@ mod deployment;
 pub mod fan_out;
 pub mod faults;
 pub mod fleet;
+mod homes;
 pub mod inspection;
 pub mod inventory;
 mod large_file;

@@ -27,6 +27,9 @@ pub struct LinkOptions {
     /// The round trip between any two sites. Default: the profile's.
     #[arg(long, value_parser = humantime::parse_duration)]
     round_trip: Option<Duration>,
+    /// The number of sites, from the end of the list, that accept no inbound connections.
+    #[arg(long, default_value_t = 0)]
+    nat_sites: usize,
     /// Declare no site's link class or NAT in the fleet file.
     #[arg(long)]
     pub(crate) undeclared_links: bool,
@@ -37,6 +40,7 @@ impl LinkOptions {
         if let Some(round_trip) = self.round_trip {
             config.links.iter_mut().for_each(|link| link.round_trip = round_trip / 2);
         }
+        config.links.iter_mut().rev().take(self.nat_sites).for_each(|link| link.accepts_inbound = false);
         let variation = Variation {
             min_rate_share: self.min_link_share,
             change_period: self.link_change_period,

@@ -28,6 +28,8 @@ pub(super) enum BenchFault {
     Pause,
     /// Their members are removed, one by one at even intervals. Each window ends 2 s after the removal returns.
     Remove,
+    /// Their sites lose their links.
+    Outage,
     /// Whatever --fault-command does.
     Command,
 }
@@ -41,8 +43,11 @@ pub(super) fn list_affected_peers<'a>(
     let groups = options.victims.iter().map(|name| {
         let victim = endpoints.iter().find(|endpoint| endpoint.name == *name);
         let victim = victim.with_context(|| format!("--victims names the unknown peer {name}"))?;
-        let member_peers = endpoints.iter().filter(|endpoint| endpoint.member == victim.member);
-        Ok(if kind == BenchFault::Remove { member_peers.collect() } else { vec![victim] })
+        Ok(match kind {
+            BenchFault::Remove => endpoints.iter().filter(|endpoint| endpoint.member == victim.member).collect(),
+            BenchFault::Outage => endpoints.iter().filter(|endpoint| endpoint.site == victim.site).collect(),
+            _ => vec![victim],
+        })
     });
     groups.collect()
 }
@@ -96,6 +101,14 @@ pub(super) async fn inject_faults(
         let end = match kind {
             BenchFault::Kill => hold(Peer::kill, Peer::start).await?,
             BenchFault::Pause => hold(Peer::pause, Peer::resume).await?,
+            BenchFault::Outage => {
+                let victim = deployment.get_fleet()?.peers.iter().find(|peer| peer.spec.name == peers[0]);
+                let (wan, site) = victim.and_then(Peer::get_wan_site).context("an outage needs an emulated WAN")?;
+                wan.isolate_site(site);
+                sleep(third).await;
+                wan.heal_partitions();
+                Timestamp::now()
+            }
             BenchFault::Command => {
                 let victim = deployment.get_fleet()?.peers.iter().find(|peer| peer.spec.name == peers[0]);
                 let command = options.fault_command.as_deref().unwrap_or_default();

@@ -25,6 +25,7 @@ use workload::{Workload, WorkloadKind};
 
 use crate::check::Requirements;
 use crate::deployment::{Deployment, DeploymentOptions};
+use crate::homes::create_homes;
 use crate::load::run_open_loop;
 use crate::record::Timestamp;
 
@@ -61,10 +62,16 @@ pub struct BenchOptions {
     /// The percentage of saves that the first site makes. Default: equal shares, up to half of each site's uplink.
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..100))]
     busy_site_percent: Option<u32>,
+    /// Create this many homes, at each site in turn. Each site needs 3 servers.
+    #[arg(long, default_value_t = 0)]
+    homes: usize,
+    /// The first site makes all saves, in the first of --homes.
+    #[arg(long, requires = "homes", conflicts_with = "busy_site_percent")]
+    save_in_home: bool,
     /// The percentage of saves that are followed by their two reads.
     #[arg(long, default_value_t = 100, value_parser = clap::value_parser!(u32).range(1..=100))]
     read_percent: u32,
-    /// Kill, pause or remove --victims during the middle third of the run.
+    /// Kill, pause, cut off or remove --victims during the middle third of the run.
     #[arg(long, value_enum)]
     fault: Option<BenchFault>,
     /// The shell command of `--fault command`. It runs in the victim's network, and must undo its fault after $FAULT_SECONDS.
@@ -110,6 +117,8 @@ pub async fn run_bench(options: &BenchOptions) -> Result<()> {
 
 async fn measure_deployment(options: &BenchOptions, deployment: Arc<Deployment>) -> Result<BenchReport> {
     let workload = Arc::new(Workload::new(options.clone(), deployment.clone())?);
+    let peers = Vec::from_iter(&deployment.endpoints);
+    create_homes(&deployment, &peers, &workload.recorder.run_name, options.homes).await?;
     eprintln!("creating {} files", options.files);
     workload.create_initial_files().await?;
     let prefix = if options.watch_all { String::new() } else { workload.format_directory(options.watched_rank) + "/" };

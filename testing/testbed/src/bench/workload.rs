@@ -19,6 +19,7 @@ use crate::client::Version;
 use crate::content::CELL_BYTES;
 use crate::deployment::{Deployment, Endpoint};
 use crate::fleet::PeerKind;
+use crate::homes::format_home_name;
 use crate::load::{Recorder, WriteKind, sample_size, sample_weighted, sample_zipf_index};
 use crate::record::{Call, Change, Entry, ReadMode, ReadPart, Reply, Request, Timestamp, Write, split_path};
 use crate::retry_until_ok;
@@ -122,7 +123,7 @@ impl Workload {
             shares = SiteShares::new(&deployment, healthy.iter().copied(), bytes_per_second);
         }
         ensure!(shares.count_sites() >= 2, "the benchmark needs peers at two or more sites");
-        if let Some(percent) = options.busy_site_percent {
+        if let Some(percent) = options.busy_site_percent.or(options.save_in_home.then_some(100)) {
             shares.set_busy_share(f64::from(percent) / 100.0);
         }
 
@@ -169,7 +170,9 @@ impl Workload {
         let level_count = if self.options.workload == WorkloadKind::Office { 1 + rank % 3 } else { 0 };
         let levels: String =
             OFFICE_LEVEL_SIZES[..level_count].iter().map(|size| format!("/group-{}", rank % size)).collect();
-        format!("{}{levels}/directory-{rank:06}", self.recorder.run_name)
+        let run_name = &self.recorder.run_name;
+        let top_name = if self.options.save_in_home { &format_home_name(run_name, 0) } else { run_name };
+        format!("{top_name}{levels}/directory-{rank:06}")
     }
 
     fn count_directories(&self) -> usize {

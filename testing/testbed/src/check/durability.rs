@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use super::index::{FileLog, FileState, Index, WriteLog};
 use super::{Requirements, Rule, Violations};
+use crate::homes::find_home_name;
 use crate::inspection::remove_epoch;
 use crate::record::{Call, ReadMode, ReadPart, Reply, Request};
 
@@ -32,7 +33,7 @@ pub(super) fn check_replicas(index: &Index<'_>, log: &WriteLog<'_>, violations: 
         for version in versions.iter().filter(|version| !version.deleted) {
             let stored_writer = index.writers.get(&*remove_epoch(&version.etag));
             let mut writers = senders.clone().filter(|sender| stored_writer.is_none_or(|writer| writer == sender));
-            if !writers.any(|writer| is_redundant(index, &version.replicas, writer)) {
+            if !writers.any(|writer| is_redundant(index, &version.path, &version.replicas, writer)) {
                 let message = format!(
                     "{}: too few sites, or replicas or hosts besides the writer, in {:?}",
                     version.path, version.replicas
@@ -43,13 +44,15 @@ pub(super) fn check_replicas(index: &Index<'_>, log: &WriteLog<'_>, violations: 
     }
 }
 
-/// Returns whether `replicas` are servers on enough hosts besides `writer`, and at two sites if the drive has two.
-fn is_redundant(index: &Index<'_>, replicas: &[String], writer: &String) -> bool {
+/// Returns whether `replicas` are servers on enough hosts besides `writer`, and at two sites if the drive has two and
+/// `path` is in no home.
+fn is_redundant(index: &Index<'_>, path: &str, replicas: &[String], writer: &String) -> bool {
     let others = BTreeSet::from_iter(replicas.iter().filter(|name| *name != writer));
     let Some(servers) = index.servers else { return others.len() >= REPLICA_COUNT };
     let hosts = BTreeSet::from_iter(others.iter().filter_map(|&name| Some(&servers.get(name)?.host)));
     let sites = BTreeSet::from_iter(replicas.iter().filter_map(|name| Some(&servers.get(name)?.site)));
-    hosts.len() >= REPLICA_COUNT && (sites.len() > 1 || servers.values().all(|server| sites.contains(&server.site)))
+    let needs_second_site = find_home_name(path).is_none() && servers.values().any(|it| !sites.contains(&it.site));
+    hosts.len() >= REPLICA_COUNT && (sites.len() > 1 || !needs_second_site)
 }
 
 fn check_audit_coverage(index: &Index<'_>, path: &str, file: &FileLog<'_>, violations: &mut Violations) {

@@ -13,7 +13,7 @@ use tokio::time::{sleep, timeout};
 use super::FaultOptions;
 use super::bit_flips::flip_bits;
 use super::disks::{DiskChecker, find_clean_peer};
-use super::membership::{drain_temporarily, remove_two_members, replace_server, retire_servers};
+use super::membership::{drain_temporarily, move_home, remove_two_members, replace_server, retire_servers};
 use super::plan::{FaultKind, MAX_STATE_LOSSES, PlannedFault, Planner, Server};
 use super::workload::Workload;
 use crate::fleet::{Fleet, Peer, PeerKind, SiteSpec};
@@ -43,7 +43,8 @@ impl<'a> Injector<'a> {
         let deployment = &workload.deployment;
         let has_wan = deployment.fleet.as_ref().is_some_and(|fleet| fleet.wan.is_some());
         let kinds = if options.only.is_empty() { FaultKind::value_variants() } else { &options.only };
-        let kinds = kinds.iter().filter(|kind| has_wan || !kind.needs_wan()).flat_map(|&kind| {
+        let kinds = kinds.iter().filter(|kind| options.homes > 0 || !kind.needs_homes());
+        let kinds = kinds.filter(|kind| has_wan || !kind.needs_wan()).flat_map(|&kind| {
             let is_drive_wide = kind.affects_all_peers() || kind.changes_roster();
             std::iter::repeat_n(kind, if is_drive_wide { 1 } else { PEER_FAULT_WEIGHT })
         });
@@ -138,7 +139,7 @@ impl<'a> Injector<'a> {
         let active_peers = self.list_active_indexes().into_iter().map(|index| &fleet.peers[index]);
         let affected: Vec<_> = match fault.kind {
             kind if kind.affects_all_peers() => active_peers.collect(),
-            FaultKind::RemoveMembers | FaultKind::Drain | FaultKind::RetireServers => Vec::new(),
+            FaultKind::RemoveMembers | FaultKind::Drain | FaultKind::RetireServers | FaultKind::MoveHome => Vec::new(),
             kind if kind.needs_wan() => {
                 let sites = list_disconnected_sites(&fleet.sites, &target.spec.site, fault);
                 active_peers.filter(|peer| sites.contains(&peer.spec.site.as_str())).collect()
@@ -153,7 +154,8 @@ impl<'a> Injector<'a> {
             self.inject_and_undo(target, &affected, fault).await?;
             try_join_all(affected.iter().map(|peer| self.wait_until_ready_or_removed(peer))).await
         };
-        let is_status_trusted = fault.kind.changes_roster() || fault.kind.needs_wan();
+        let is_status_trusted =
+            fault.kind.changes_roster() || fault.kind.needs_wan() && fault.kind != FaultKind::RestartIsolatedSite;
         let result = if is_status_trusted { result.await } else { self.disks.suspend_during(result).await };
         self.workload.recorder.append_entry(&Entry::Fault(Fault { start, end: Timestamp::now(), kind, peers }));
         result.map(drop)
@@ -213,6 +215,17 @@ impl<'a> Injector<'a> {
                 wan.heal_partitions();
                 Ok(())
             }
+            FaultKind::RestartIsolatedSite => {
+                let (wan, site) = peer.get_wan_site().expect("network faults are planned only with a WAN");
+                let site_peers = || affected.iter().filter(|other| other.spec.site == peer.spec.site);
+                wan.isolate_site(site);
+                let restart =
+                    || site_peers().try_for_each(|peer| peer.kill()).and(site_peers().try_for_each(|it| it.start()));
+                let result = hold(&restart, &|| Ok(())).await;
+                wan.heal_partitions();
+                result
+            }
+            FaultKind::MoveHome => move_home(self.workload, &peer.spec.site, &mut rng).await,
             FaultKind::Drain => drain_temporarily(self.workload, peer, fault.duration).await,
             FaultKind::ReplaceServer => replace_server(self.workload, peer, &mut rng).await,
             FaultKind::RetireServers => retire_servers(self.workload, fault.duration, &mut rng).await,

@@ -8,10 +8,13 @@ use futures::future::join_all;
 use rand::RngExt;
 use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
+use serde_json::{Value, json};
 
 use super::workload::Workload;
+use crate::client::Method;
 use crate::deployment::{Endpoint, SLOW_LAPTOP_NAME};
 use crate::fleet::{ADMIN_MEMBER, Peer, PeerKind};
+use crate::homes::format_home_name;
 use crate::load::WriteKind;
 use crate::record::{Entry, Fault, ReadMode, ReadPart, Request, Timestamp};
 use crate::retry_until_ok;
@@ -130,6 +133,16 @@ pub(super) async fn drain_temporarily(workload: &Workload, server: &Peer, durati
     set_draining(workload, server, true).await?;
     tokio::time::sleep(duration).await;
     set_draining(workload, server, false).await
+}
+
+/// Moves a random home to `site`.
+pub(super) async fn move_home(workload: &Workload, site: &str, rng: &mut SmallRng) -> Result<()> {
+    let name = format_home_name(&workload.recorder.run_name, rng.random_range(0..workload.home_count));
+    let request = async |admin: &Endpoint| {
+        let call = admin.client.build_call::<Value>(Method::PATCH, &format!("/v1/volumes/{name}"));
+        Ok(call.with_json(&json!({"home": site})).await?)
+    };
+    retry_on_admins(workload, &[], request).await.map(drop)
 }
 
 async fn remove_peers(workload: &Workload, member: Option<String>, peers: Vec<String>) -> Result<()> {

@@ -41,6 +41,7 @@ use workload::Workload;
 
 use crate::check::Requirements;
 use crate::deployment::{Deployment, DeploymentOptions};
+use crate::homes::create_homes;
 use crate::load::run_open_loop;
 use crate::record::{Entry, Timestamp};
 use crate::wait::POLL_INTERVAL;
@@ -115,6 +116,10 @@ pub struct FaultOptions {
     /// Run these workloads beside the main one.
     #[arg(long, value_enum, value_delimiter = ',')]
     workloads: Vec<WorkloadKind>,
+    /// Create this many homes, at each site in turn, and run most of the main workload in them. The final audit destroys 2
+    /// servers, so each site needs 5.
+    #[arg(long, default_value_t = 0)]
+    homes: usize,
     /// Let versions expire after this time. Use a small --cache-quota, or caches hide what is collected too early. With
     /// --inventory it must be the drive's setting.
     #[arg(long, value_parser = humantime::parse_duration)]
@@ -182,7 +187,9 @@ async fn test_deployment(
     inspector: Option<PathBuf>,
     deployment: Arc<Deployment>,
 ) -> Result<()> {
-    let workload = Arc::new(Workload::new(deployment)?);
+    let workload = Arc::new(Workload::new(deployment, options.homes)?);
+    let (peers, run_name) = (workload.list_active_endpoints(), &workload.recorder.run_name);
+    create_homes(&workload.deployment, &peers, run_name, options.homes).await?;
     let disks = DiskChecker::new(&workload, inspector);
     tokio::select! {
         result = run_load_and_audit(options, &workload, &disks) => result,

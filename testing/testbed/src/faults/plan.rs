@@ -46,11 +46,19 @@ pub(super) enum FaultKind {
     BitFlip,
     /// One peer runs for 2 ms in every 500, so that it neither answers in time nor counts as failed.
     Throttle,
+    /// A site loses its link, and meanwhile all its peers are killed and restarted. Needs --homes and an emulated WAN.
+    RestartIsolatedSite,
+    /// A home moves to the target's site. Needs --homes.
+    MoveHome,
 }
 
 impl FaultKind {
     pub fn needs_wan(self) -> bool {
-        matches!(self, Self::IsolateSite | Self::OneWayPartition)
+        matches!(self, Self::IsolateSite | Self::OneWayPartition | Self::RestartIsolatedSite)
+    }
+
+    pub fn needs_homes(self) -> bool {
+        matches!(self, Self::RestartIsolatedSite | Self::MoveHome)
     }
 
     pub fn affects_all_peers(self) -> bool {
@@ -58,11 +66,11 @@ impl FaultKind {
     }
 
     pub fn changes_roster(self) -> bool {
-        matches!(self, Self::RemoveMembers | Self::Drain | Self::ReplaceServer | Self::RetireServers)
+        matches!(self, Self::RemoveMembers | Self::Drain | Self::ReplaceServer | Self::RetireServers | Self::MoveHome)
     }
 
     fn is_exclusive(self) -> bool {
-        self.affects_all_peers() || self == Self::RetireServers
+        self.affects_all_peers() || matches!(self, Self::RetireServers | Self::RestartIsolatedSite)
     }
 
     fn loses_state(self) -> bool {
@@ -86,7 +94,7 @@ impl PlannedFault {
     /// Returns the indexes of the sites that the target's packets do not reach during this network fault.
     pub fn list_blocked_sites(&self, site_count: usize) -> impl Iterator<Item = usize> {
         let mut rng = SmallRng::seed_from_u64(self.seed);
-        (0..site_count).filter(move |_| self.kind == FaultKind::IsolateSite || rng.random())
+        (0..site_count).filter(move |_| self.kind != FaultKind::OneWayPartition || rng.random())
     }
 }
 

@@ -13,6 +13,7 @@ use tokio::time::sleep;
 
 use crate::PeerKind;
 use crate::deployment::{Deployment, Endpoint, SLOW_LAPTOP_NAME};
+use crate::homes::{find_home_name, format_home_name};
 use crate::load::{Recorder, WriteKind, sample_size, sample_weighted, sample_zipf_index};
 use crate::record::{Base, Location, ReadMode, ReadPart, Reply, Request, Timestamp, Write, split_path};
 
@@ -74,6 +75,8 @@ pub(super) struct Workload {
     pub inactive_peers: Mutex<HashSet<String>>,
     /// By peer name, each host that is not that name.
     pub hosts: Mutex<HashMap<String, String>>,
+    /// The directories are divided among these homes and the run's own directory.
+    pub home_count: usize,
     start: Timestamp,
 }
 
@@ -83,14 +86,14 @@ fn sample_delay(rng: &mut SmallRng) -> Duration {
 }
 
 impl Workload {
-    pub fn new(deployment: Arc<Deployment>) -> Result<Self> {
+    pub fn new(deployment: Arc<Deployment>, home_count: usize) -> Result<Self> {
         let recorder = Recorder::open(&deployment.output_directory, CLIENT_TIMEOUT)?;
         let peers = deployment.fleet.iter().flat_map(|fleet| &fleet.peers);
         let spares = peers.clone().filter(|peer| !peer.data_directory.exists()).map(|peer| peer.spec.name.clone());
         let inactive_peers = Mutex::new(spares.chain([SLOW_LAPTOP_NAME.to_owned()]).collect());
         let hosts =
             Mutex::new(peers.filter_map(|peer| Some((peer.spec.name.clone(), peer.spec.host.clone()?))).collect());
-        Ok(Self { deployment, recorder, inactive_peers, hosts, start: Timestamp::now() })
+        Ok(Self { deployment, recorder, inactive_peers, hosts, home_count, start: Timestamp::now() })
     }
 
     pub fn get_host(&self, peer_name: &str) -> String {
@@ -127,11 +130,18 @@ impl Workload {
     }
 
     fn format_path(&self, generation: u64, rank: usize) -> String {
-        format!(
-            "{}/generation-{generation}/directory-{}/file-{rank}",
-            self.recorder.run_name,
-            rank % DIRECTORIES_PER_GENERATION
-        )
+        let (run_name, directory) = (&self.recorder.run_name, rank % DIRECTORIES_PER_GENERATION);
+        let home = Some(directory % (self.home_count + 1)).filter(|&index| index < self.home_count);
+        let top_name = home.map_or(run_name.clone(), |index| format_home_name(run_name, index));
+        format!("{top_name}/generation-{generation}/directory-{directory}/file-{rank}")
+    }
+
+    /// Generates `count` current files of one volume, since no move or file set crosses its boundary.
+    fn sample_related_paths(&self, rng: &mut SmallRng, count: usize) -> Vec<String> {
+        let first = self.sample_path(rng);
+        let others = std::iter::repeat_with(|| self.sample_path(rng));
+        let others = others.filter(|path| find_home_name(path) == find_home_name(&first));
+        [first.clone()].into_iter().chain(others).take(count).collect()
     }
 
     /// Generates a current file: half of the time by Zipf's law, otherwise uniformly.
@@ -305,7 +315,7 @@ impl Workload {
     }
 
     async fn run_move(&self, rng: &mut SmallRng, writer: &Endpoint) {
-        let (source, target) = (self.sample_path(rng), self.sample_path(rng));
+        let [source, target] = self.sample_related_paths(rng, 2).try_into().expect("the count is 2");
         let source_file = self.read_file(writer, &source, ReadMode::Local, ReadPart::Whole).await;
         if let Reply::File { version, etag, content, .. } = source_file
             && source != target
@@ -316,7 +326,7 @@ impl Workload {
     }
 
     async fn run_file_set(&self, rng: &mut SmallRng, writer: &Endpoint) {
-        let paths: BTreeSet<_> = (0..FILE_SET_SIZE).map(|_| self.sample_path(rng)).collect();
+        let paths = BTreeSet::from_iter(self.sample_related_paths(rng, FILE_SET_SIZE));
         let writes =
             paths.into_iter().map(|path| self.recorder.build_write(path, WriteKind::Overwrite, MEAN_SIZE as u64));
         let parts = writes.flat_map(|write| write.parts).collect();
