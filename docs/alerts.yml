@@ -15,6 +15,9 @@ groups:
       - alert: MeshdriveUnderReplicated
         expr: max(meshdrive_under_replicated_versions) > 0
         for: 1h
+      # Only a home's own servers have these figures. While their site is cut off, the first alert fires instead.
+      - alert: MeshdriveContentAtOneSite
+        expr: max by (volume) (meshdrive_oldest_single_site_seconds) > 3600 and sum by (volume) (meshdrive_single_site_bytes) > 0
       - alert: MeshdriveDiskNearlyFull
         expr: meshdrive_disk_available_bytes < meshdrive_disk_retained_bytes / 4
         for: 15m

@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use clap::Args;
 use meshdrive_client::generate_idempotency_key;
 use meshdrive_core::interface::{
     Administration, Attributes, Body, ChangeOptions, Drive, DriveError, FileKind, KeyRotation, PageRequest,
-    RecoveryRequest, WriteMode, WriteOptions,
+    RecoveryRequest, RollbackInfo, WriteMode, WriteOptions,
 };
 use meshdrive_core::path::DrivePath;
 use serde_json::json;
@@ -37,7 +37,40 @@ pub async fn recover_drive(session: &Session, RecoverArguments { lost }: Recover
     session
         .format
         .print_result(&rotation, format!("recovered the drive without {}", request.lost_servers.join(", ")))?;
-    report_losses(session).await
+    let mut failures = Failures::new(session.format);
+    roll_back_files(session, &mut failures).await;
+    report_losses(session, failures).await
+}
+
+/// Continues the files of the recovered homes from their off-site copies, and prints each.
+async fn roll_back_files(session: &Session, failures: &mut Failures) {
+    let mut next_cursor = Some(None);
+    while let Some(cursor) = next_cursor {
+        let mut result = session.drive.roll_back_files(cursor).await;
+        for _ in 1..MAX_ATTEMPTS {
+            let Err(DriveError::Unavailable(_) | DriveError::CatchingUp(_)) = result else { break };
+            tokio::time::sleep(RETRY_DELAY).await;
+            result = session.drive.roll_back_files(cursor).await;
+        }
+        let Some(page) = failures.check_result(result.context("cannot continue the files of the homes")) else {
+            return;
+        };
+        page.files.iter().for_each(|file| _ = failures.check_result(print_rollback(session, file)));
+        next_cursor = page.next_cursor.map(Some);
+    }
+}
+
+fn print_rollback(session: &Session, file: &RollbackInfo) -> Result<()> {
+    let RollbackInfo { path, replaced_version, .. } = file;
+    if let Some(error) = &file.error {
+        bail!("cannot continue {path} from an earlier version: {error}");
+    }
+    let loss = format!("version {replaced_version} of {} is lost or incomplete", format_time(file.replaced_saved_ns));
+    let text = match file.restored_version.zip(file.restored_saved_ns) {
+        Some((version, time)) => format!("continued from version {version} of {}: {path} ({loss})", format_time(time)),
+        None => format!("deleted: {path} ({loss})"),
+    };
+    session.format.print_result(file, text)
 }
 
 async fn request_until_settled(session: &Session, request: &RecoveryRequest) -> Result<KeyRotation> {
@@ -54,8 +87,8 @@ async fn request_until_settled(session: &Session, request: &RecoveryRequest) -> 
         .context("the recovery has not finished: see `meshdrive status`, or repeat the command")
 }
 
-async fn report_losses(session: &Session) -> Result<()> {
-    let (mut failures, mut lost_count, mut last_save_ns) = (Failures::new(session.format), 0, None);
+async fn report_losses(session: &Session, mut failures: Failures) -> Result<()> {
+    let (mut lost_count, mut last_save_ns) = (0, None);
     let mut pending_pages = vec![(DrivePath::ROOT, None)];
     while let Some((directory, cursor)) = pending_pages.pop() {
         let page = session.drive.list_replicas(&directory, PageRequest { cursor, limit: None }, session.timeout).await;

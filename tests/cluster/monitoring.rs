@@ -30,6 +30,8 @@ async fn metrics_follow_saves_and_failures() -> Result<()> {
     wait_for_metric(&holder.client, "disk_retained_bytes", |bytes| bytes >= 100_000.0).await?;
     wait_for_metric(&holder.client, "disk_available_bytes", |bytes| bytes > 0.0).await?;
     wait_for_metric(&holder.client, "under_replicated_versions", |count| count == 0.0).await?;
+    fleet.create_volume("camp", Some(&holder.spec.site)).await?;
+    wait_for_metric(&holder.client, "single_site_bytes{volume=\"camp\"}", |bytes| bytes == 0.0).await?;
     let (metrics, alerts) = (holder.client.get_metrics().await?, include_str!("../../docs/alerts.yml"));
     let laptop_metrics = laptop.get_metrics().await?;
     let words = alerts.split(|character: char| !character.is_ascii_lowercase() && character != '_');

@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use meshdrive_core::interface::{
-    Administration, AuditPage, ChangeOptions, DirectoryPage, DriveResult, DriveSettings, Invitation, InvitationRequest,
-    KeyRotation, MemberInfo, NewVolume, PageRequest, PeerInfo, PinAction, PurgeReport, RecoveryRequest, RelayAddress,
-    RelayReport, RemovalRequest, Role, ServerPins, SettingsChange, SiteConnectivity, Status, SyncStatus, TicketInfo,
-    UndoneList, VolumeInfo, VolumeSettings, WriteOptions,
+    Administration, AuditPage, ChangeOptions, DirectoryPage, DriveResult, DriveSettings, FileId, Invitation,
+    InvitationRequest, KeyRotation, MemberInfo, NewVolume, PageRequest, PeerInfo, PinAction, PurgeReport,
+    RecoveryRequest, RelayAddress, RelayReport, RemovalRequest, Role, RollbackReport, ServerPins, SettingsChange,
+    SiteConnectivity, Status, SyncStatus, TicketInfo, UndoneList, VolumeInfo, VolumeSettings, WriteOptions,
 };
 use meshdrive_core::path::DrivePath;
 use reqwest::Method;
@@ -109,6 +109,11 @@ impl Administration for HttpDrive {
             .with_change_options(options)?
             .receive_json()
             .await
+    }
+
+    async fn roll_back_files(&self, cursor: Option<FileId>) -> DriveResult<RollbackReport> {
+        let page = PageRequest { cursor: cursor.map(|cursor| cursor.to_string()), limit: None };
+        Call::new(self, Method::POST, "/v1/recoveries/rollbacks").with_page(page).receive_json().await
     }
 
     async fn list_replicas(

@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use meshdrive_core::interface::{
-    Administration, AuditPage, ChangeOptions, DirectoryPage, DriveResult, DriveSettings, Invitation, InvitationRequest,
-    KeyRotation, MemberInfo, NewVolume, PageRequest, PeerInfo, PinAction, PurgeReport, RecoveryRequest, RelayAddress,
-    RelayReport, RemovalRequest, Role, ServerPins, SettingsChange, SiteConnectivity, Status, SyncStatus, TicketInfo,
-    UndoneList, VolumeInfo, VolumeSettings, WriteOptions,
+    Administration, AuditPage, ChangeOptions, DirectoryPage, DriveError, DriveResult, DriveSettings, FileId,
+    Invitation, InvitationRequest, KeyRotation, MemberInfo, NewVolume, PageRequest, PeerInfo, PinAction, PurgeReport,
+    RecoveryRequest, RelayAddress, RelayReport, RemovalRequest, Role, RollbackReport, ServerPins, SettingsChange,
+    SiteConnectivity, Status, SyncStatus, TicketInfo, UndoneList, VolumeInfo, VolumeSettings, WriteOptions,
 };
 use meshdrive_core::path::DrivePath;
 
@@ -89,6 +89,14 @@ impl Administration for Node {
 
     async fn recover_drive(&self, request: RecoveryRequest, options: ChangeOptions) -> DriveResult<KeyRotation> {
         self.explain_result(self.membership.recover_drive(request, options).await, REQUEST_OUTCOME)
+    }
+
+    async fn roll_back_files(&self, cursor: Option<FileId>) -> DriveResult<RollbackReport> {
+        let roster = self.roster.get_roster();
+        if roster.get_role_at(self.directory.peer_id, roster.version) != Some(Role::Admin) {
+            return Err(DriveError::Forbidden("only an admin may continue the files of a recovered home".to_owned()));
+        }
+        self.resaver.roll_back_files(&self.repair, cursor).await
     }
 
     async fn list_replicas(

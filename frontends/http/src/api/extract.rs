@@ -148,7 +148,7 @@ pub fn validate_duration(name: &str, milliseconds: u64) -> DriveResult<Duration>
     Ok(Duration::from_millis(milliseconds))
 }
 
-fn parse_query<T: DeserializeOwned>(head: &Parts) -> DriveResult<T> {
+pub fn parse_query<T: DeserializeOwned>(head: &Parts) -> DriveResult<T> {
     let query = Query::try_from_uri(&head.uri).map_err(|error| DriveError::InvalidRequest(error.body_text()))?;
     Ok(query.0)
 }

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use meshdrive_core::environment::Database;
 use meshdrive_core::ids::ObjectId;
 use meshdrive_core::roster::PeerKind;
+use meshdrive_core::volumes::Scope;
 use meshdrive_store::{ChunkStore, Retention};
 use tokio::time::sleep;
 
@@ -144,25 +145,23 @@ async fn scrub_database(node: Weak<Node>) {
     }
 }
 
-async fn wait_for_catch_up(node: &Node) {
-    while !node.metadata_reader.list_unsynced_shards().is_empty()
-        || !node.consensus.recovery.list_catching_up_shards().is_empty()
-    {
-        sleep(Duration::from_secs(1)).await;
-    }
+fn has_caught_up(node: &Node, scope: Scope) -> bool {
+    let shards = [node.metadata_reader.list_unsynced_shards(), node.consensus.recovery.list_catching_up_shards()];
+    shards.concat().into_iter().all(|shard| node.roster.get_roster().get_shard_scope(shard) != scope)
 }
 
 async fn adopt_imported_replicas(node: Arc<Node>) {
     tracing::warn!("the index of the packs was lost. Keeping their replicas, and finding the versions that use them");
-    wait_for_catch_up(&node).await;
-    node.repair.adopt_imported_replicas().await;
+    node.repair.adopt_imported_replicas(|scope| has_caught_up(&node, scope)).await;
 }
 
 async fn finish_recovery(node: Arc<Node>) {
     for retention in [Retention::Pin, Retention::Replica] {
         scrub_objects(&node.store, retention).await;
     }
-    wait_for_catch_up(&node).await;
+    while !has_caught_up(&node, Scope::HashShards) {
+        sleep(Duration::from_secs(1)).await;
+    }
     sleep(MIN_RECOVERY_REPORT_DURATION).await;
     (&*node.database as &dyn Database).delete_value(RECOVERY, []);
     tracing::info!("recovered from the corrupt database");

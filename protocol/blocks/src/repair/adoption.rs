@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 
+use futures::future::join_all;
 use futures::{StreamExt, stream};
 use meshdrive_core::content::{Holder, StripeSet, TreeRoot};
 use meshdrive_core::content_tree::ContentError;
@@ -12,8 +13,10 @@ use meshdrive_core::entry::Entry;
 use meshdrive_core::environment::Environment;
 use meshdrive_core::ids::FileKey;
 use meshdrive_core::record::Record;
+use meshdrive_core::volumes::Scope;
 use meshdrive_store::Retention;
 
+use crate::repair::passes::POLL_INTERVAL;
 use crate::repair::{PAGE_LENGTH, Repair, STEP_TIMEOUT};
 use crate::transfer::TreeWalk;
 
@@ -71,22 +74,35 @@ impl Repair {
             && self.store.is_retained(Retention::Replica, root.id)
     }
 
-    /// Adopts the trees of all versions, and then lets a sweep release the other objects. The heads must have caught up.
-    pub async fn adopt_imported_replicas(&self) {
-        // The newest versions come first, because a history can be long or unreadable.
-        for includes_history in [false, true] {
-            while !self.adopt_versions(includes_history).await {
-                self.environment.sleep(STEP_TIMEOUT).await;
+    /// Adopts the trees of all versions, and then lets a sweep release the other objects.
+    ///
+    /// Each scope begins when `has_caught_up` holds for its heads, so the homes need not be reachable at the same time.
+    pub async fn adopt_imported_replicas(&self, has_caught_up: impl Fn(Scope) -> bool) {
+        let adopt_scope = async |scope| {
+            while !has_caught_up(scope) {
+                self.environment.sleep(POLL_INTERVAL).await;
             }
+            // The newest versions come first, because a history can be long or unreadable.
+            for includes_history in [false, true] {
+                while !self.adopt_versions(scope, includes_history).await {
+                    self.environment.sleep(STEP_TIMEOUT).await;
+                }
+            }
+        };
+        let mut adopted_count = 0;
+        // A server with an old roster learns of further homes meanwhile.
+        while let scopes @ [_, ..] = &Vec::from_iter(self.roster.get_roster().iterate_scopes().skip(adopted_count))[..]
+        {
+            adopted_count += join_all(scopes.iter().copied().map(&adopt_scope)).await.len();
         }
         self.request_sweep();
         self.store.finish_import();
     }
 
     /// Returns false if a step has failed.
-    async fn adopt_versions(&self, includes_history: bool) -> bool {
+    async fn adopt_versions(&self, scope: Scope, includes_history: bool) -> bool {
         let (roster, mut is_complete) = (self.roster.get_roster(), true);
-        for (shard, _) in roster.iterate_shards() {
+        for shard in roster.iterate_scope_shards(scope) {
             let mut cursor = None;
             while let heads @ [.., last_head] = &self.heads.list_shard(shard, cursor, PAGE_LENGTH)[..] {
                 cursor = Some(last_head.log);

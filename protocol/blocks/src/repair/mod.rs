@@ -17,6 +17,7 @@ mod copy_queue;
 mod deltas;
 mod disk_problems;
 mod expiry;
+mod file_recovery;
 mod history_search;
 mod home_reports;
 mod laptop_reports;
@@ -55,6 +56,7 @@ use meshdrive_roster::RosterStore;
 use meshdrive_store::ChunkStore;
 use parking_lot::Mutex;
 
+pub use self::file_recovery::{Rollback, RollbackPage};
 pub use self::home_reports::HomeReport;
 pub use self::object_search::FoundTrees;
 pub use self::problems::ReplicaSurvey;
@@ -151,6 +153,7 @@ impl Repair {
             repair.environment.serve(&repair, Self::handle_keep_request);
             repair.environment.serve(&repair, Self::handle_retained_bytes_request);
             repair.environment.serve(&repair, Self::handle_versions_request);
+            repair.environment.serve(&repair, Self::handle_plan_request);
             repair.serve_replica_reports();
             repair.serve_laptop_reports();
             let observer = Arc::downgrade(&repair);

@@ -4,7 +4,7 @@
 //! with its content, and keeps both until a later version is *continuable*: its content is outside the home, and each
 //! transaction that it includes is continuable in the other logs too.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::future::try_join_all;
@@ -73,8 +73,12 @@ impl Request for VersionsRequest {
     }
 }
 
-/// The newest continuable version of each examined log, if it has one.
-pub(crate) type Selection = BTreeMap<FileKey, Option<Entry>>;
+pub(crate) struct Selection {
+    /// The newest continuable version of each examined log, if it has one.
+    pub versions: BTreeMap<FileKey, Option<Entry>>,
+    /// Each log with a complete version that is not continuable, and a log in which that version lacks a part.
+    pub links: BTreeSet<(FileKey, FileKey)>,
+}
 
 impl Repair {
     /// Returns the newest stored version of `file_key` below `end`.
@@ -224,7 +228,7 @@ impl Repair {
         servers: &[PeerId],
         is_final: impl Fn(&Entry) -> bool,
     ) -> Option<Selection> {
-        let mut selected = BTreeMap::<FileKey, Option<OffSiteVersion>>::new();
+        let (mut selected, mut links) = (BTreeMap::<FileKey, Option<OffSiteVersion>>::new(), BTreeSet::new());
         let mut ends = BTreeMap::from_iter(file_keys.iter().map(|&file_key| (file_key, Version::MAX)));
         while !ends.is_empty() {
             let mut queries = Vec::new();
@@ -262,11 +266,13 @@ impl Repair {
                         let intent = head.as_ref().and_then(|head| head.get_intent());
                         intent.is_none_or(|intent| intent.entry.version != version).then_some(())?;
                         ends.insert(file_key, row.entry.version);
+                        links.insert((file_key, part_key));
                     }
                 }
             }
         }
-        Some(selected.into_iter().map(|(file_key, row)| (file_key, row.map(|row| row.entry))).collect())
+        let versions = selected.into_iter().map(|(file_key, row)| (file_key, row.map(|row| row.entry))).collect();
+        Some(Selection { versions, links })
     }
 
     /// Returns the newest version that any of `servers` has for each query, and whether they have all of its stripes.
@@ -297,7 +303,9 @@ impl Repair {
     /// Returns whether `version` of `file_key`, or a later one, is continuable from the copies of `servers`.
     async fn is_continuable(&self, file_key: FileKey, version: Version, servers: &[PeerId]) -> bool {
         let selection = self.select_continuable_versions(&[file_key], servers, |_| false).await;
-        selection.is_some_and(|selection| selection[&file_key].as_ref().is_some_and(|entry| entry.version >= version))
+        selection.is_some_and(|selection| {
+            selection.versions[&file_key].as_ref().is_some_and(|entry| entry.version >= version)
+        })
     }
 
     /// Returns whether the expired tree of `evaluated` stays, because its file would continue from it without the home's site.

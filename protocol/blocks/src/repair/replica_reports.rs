@@ -184,9 +184,7 @@ impl Repair {
         if self.is_server() {
             return Some(self.get_new_summary().await);
         }
-        let get_distance =
-            |&server: &PeerId| self.environment.transport.get_round_trip_time(server).unwrap_or(Duration::MAX);
-        let nearest = self.build_view().iterate_live_servers().min_by_key(get_distance)?;
+        let nearest = self.find_nearest_server()?;
         let mut summary =
             self.block_service.call_while_responsive(nearest, SummaryRequest, SUMMARY_TIMEOUT).await.ok()?;
         let offset = self.compute_clock_offset(summary.wall_time_ns);
@@ -197,6 +195,16 @@ impl Repair {
             .chain(laptop_offsets)
             .for_each(|other| *other = other.saturating_add(offset));
         Some(summary)
+    }
+
+    pub(crate) fn find_nearest_server(&self) -> Option<PeerId> {
+        let get_distance = |&server: &PeerId| {
+            (
+                server != self.environment.peer_id,
+                self.environment.transport.get_round_trip_time(server).unwrap_or(Duration::MAX),
+            )
+        };
+        self.build_view().iterate_live_servers().min_by_key(get_distance)
     }
 
     /// Concurrent callers share the next survey.

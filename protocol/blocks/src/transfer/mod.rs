@@ -78,6 +78,7 @@ pub struct BlockService {
     /// Limits the saves of this peer that spend extra bandwidth to cut latency.
     pub(crate) eager_save_budget: Mutex<TokenBucket>,
     pub(crate) occasional_save_budget: Mutex<TokenBucket>,
+    pub(crate) home_push_budget: Mutex<TokenBucket>,
     pub(crate) push_budget: Mutex<PushBudget>,
     pub(crate) recent_trees: RecentTrees,
     recent_receipts: RecentReceipts,
@@ -113,6 +114,7 @@ impl BlockService {
             open_requests: OpenRequests::default(),
             eager_save_budget: Mutex::default(),
             occasional_save_budget: Mutex::default(),
+            home_push_budget: Mutex::default(),
             push_budget: Mutex::default(),
             recent_trees: RecentTrees::default(),
             recent_receipts: RecentReceipts::default(),

@@ -166,6 +166,7 @@ declare_methods! {
     960 KEEP_REPLICAS: Servers,
     961 GET_RETAINED_BYTES: Servers,
     970 LIST_OFF_SITE_VERSIONS: Servers,
+    971 PLAN_ROLLBACKS: Writers,
 
     // drive and node
     1000 FORWARD_APPEND: Writers,

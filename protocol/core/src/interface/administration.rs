@@ -49,6 +49,8 @@ pub trait Administration: Send + Sync {
     async fn remove_access(&self, request: RemovalRequest, options: ChangeOptions) -> DriveResult<KeyRotation>;
     /// Continues the drive without servers that were a quorum of some shards. Saves that only they had are lost.
     async fn recover_drive(&self, request: RecoveryRequest, options: ChangeOptions) -> DriveResult<KeyRotation>;
+    /// Continues the files after `cursor` in recovered homes from their newest versions with an off-site copy.
+    async fn roll_back_files(&self, cursor: Option<super::FileId>) -> DriveResult<super::RollbackReport>;
     /// Lists the directory at `path`. A file is available only if the live servers have a replica of its newest version.
     /// One that is not keeps its version if this peer has it in its cache.
     async fn list_replicas(&self, path: &DrivePath, page: PageRequest, timeout: Duration)

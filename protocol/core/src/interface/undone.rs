@@ -72,3 +72,29 @@ pub struct UndoneChangeInfo {
     /// Whether an admin's peer repeats it by itself.
     pub automatic: bool,
 }
+
+/// One page of the files of recovered homes that continue from an earlier version.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct RollbackReport {
+    /// The files. A page may have none although further pages follow.
+    pub files: Vec<RollbackInfo>,
+    /// The `cursor` of the next request, or null after the last page.
+    pub next_cursor: Option<FileId>,
+}
+
+/// A file whose newest version lacked its content, or another part of its move or file set.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct RollbackInfo {
+    /// The file.
+    pub path: DrivePath,
+    /// That version.
+    pub replaced_version: u64,
+    /// When it was saved, in nanoseconds since 1970.
+    pub replaced_saved_ns: i64,
+    /// The version that is saved again, or null if the file is deleted.
+    pub restored_version: Option<u64>,
+    /// When that was first saved.
+    pub restored_saved_ns: Option<i64>,
+    /// Why the file is unchanged, or null.
+    pub error: Option<String>,
+}

@@ -6,6 +6,7 @@
 mod lost_content;
 mod originals;
 mod reports;
+mod rollbacks;
 mod save;
 mod undone_saves;
 mod version_status;

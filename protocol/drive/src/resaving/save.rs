@@ -12,8 +12,8 @@ use meshdrive_core::entry::{Entry, EntryKind};
 use meshdrive_core::environment::Priority;
 use meshdrive_core::ids::FileKey;
 use meshdrive_core::interface::{
-    Attributes, Body, Consistency, DriveError, DriveResult, FileSetPart, MAX_FILE_SET_PARTS, PartChange, VersionStatus,
-    WriteMode, WriteOptions,
+    Attributes, Body, Consistency, DriveError, DriveResult, Etag, FileSetPart, MAX_FILE_SET_PARTS, PartChange,
+    VersionStatus, WriteMode, WriteOptions,
 };
 use meshdrive_core::path::DrivePath;
 use meshdrive_core::record::LogId;
@@ -288,36 +288,52 @@ impl Resaver {
 
     /// Encrypts the content again, so that it is under the current key and has new holders.
     async fn write_targets(&self, targets: Vec<Target<'_>>) -> DriveResult<()> {
-        let build_part = |Target { part, path, base, conflict }: Target| {
-            let FileVersion { file_key, manifest, .. } = &part.original.version;
-            let attributes = Attributes {
-                modified_ns: Some(manifest.modified_ns),
-                mode: Some(manifest.mode),
-                symlink: Some(manifest.is_symlink),
-                conflict: conflict.or(manifest.conflict.clone()),
-                original: Some(Box::new(
-                    manifest.lineage.describe_original(*file_key, part.original.version.get_etag()),
-                )),
-                ..Attributes::default()
-            };
-            let body = part.content.as_ref().map_or(Bytes::new().into(), |OpenContent { tree, download }| Body {
-                stream: stream_plaintext(tree.clone(), 0..tree.size, download.clone()),
-                length: Some(tree.size),
-            });
-            let base_etag = base.map(|base| base.get_etag());
-            FileSetPart { path, base_etag, lease_epoch: None, attributes, change: PartChange::Replace, body }
+        let convert_target = |Target { part, path, base, conflict }: Target| {
+            let mut part =
+                build_part(path, base.map(|base| base.get_etag()), &part.original.version, part.content.as_ref());
+            part.attributes.conflict = conflict.or(part.attributes.conflict);
+            part
         };
-        let mut parts = Vec::from_iter(targets.into_iter().map(build_part));
+        self.write_parts(targets.into_iter().map(convert_target).collect()).await
+    }
+
+    /// Saves `parts` in as few transactions as possible.
+    pub(super) async fn write_parts(&self, mut parts: Vec<FileSetPart>) -> DriveResult<()> {
         let options = WriteOptions { timeout: STEP_TIMEOUT, ..WriteOptions::default() };
         while parts.len() > 1 {
             let set = Vec::from_iter(parts.drain(..parts.len().min(MAX_FILE_SET_PARTS)).map(Ok));
             self.saver.save_file_set(stream::iter(set).boxed(), options.clone()).await?;
         }
-        if let Some(FileSetPart { path, base_etag, attributes, body, .. }) = parts.pop() {
-            self.saver
-                .save_file(&path, WriteMode::Replace, body, WriteOptions { base_etag, attributes, ..options })
-                .await?;
+        if let Some(FileSetPart { path, base_etag, attributes, body, change, .. }) = parts.pop() {
+            let options = WriteOptions { base_etag, attributes, ..options };
+            match change {
+                PartChange::Delete => self.namespace.delete_file(&path, options).await?,
+                _ => self.saver.save_file(&path, WriteMode::Replace, body, options).await?,
+            };
         }
         Ok(())
     }
+}
+
+/// Returns the part that saves `version` again at `path`.
+pub(super) fn build_part(
+    path: DrivePath,
+    base_etag: Option<Etag>,
+    version: &FileVersion,
+    content: Option<&OpenContent>,
+) -> FileSetPart {
+    let FileVersion { file_key, manifest, .. } = version;
+    let attributes = Attributes {
+        modified_ns: Some(manifest.modified_ns),
+        mode: Some(manifest.mode),
+        symlink: Some(manifest.is_symlink),
+        conflict: manifest.conflict.clone(),
+        original: Some(Box::new(manifest.lineage.describe_original(*file_key, version.get_etag()))),
+        ..Attributes::default()
+    };
+    let body = content.map_or(Bytes::new().into(), |OpenContent { tree, download }| Body {
+        stream: stream_plaintext(tree.clone(), 0..tree.size, download.clone()),
+        length: Some(tree.size),
+    });
+    FileSetPart { path, base_etag, lease_epoch: None, attributes, change: PartChange::Replace, body }
 }

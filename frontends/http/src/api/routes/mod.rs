@@ -92,6 +92,7 @@ pub(crate) fn list_routes() -> Vec<UtoipaMethodRouter<Backend>> {
         routes!(settings::purge_version),
         routes!(administration::list_replicas),
         routes!(administration::recover_drive),
+        routes!(undone::roll_back_files),
         routes!(undone::list_undone),
         routes!(undone::dismiss_saves),
         routes!(undone::dismiss_changes),

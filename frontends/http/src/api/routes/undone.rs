@@ -4,12 +4,43 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::extract::State;
+use axum::http::request::Parts;
 use meshdrive_client::wire::{EmptyReply, VersionStatusReply};
-use meshdrive_core::interface::{UndoneList, VersionRef};
+use meshdrive_core::interface::{DriveResult, FileId, RollbackReport, UndoneList, VersionRef};
+
+use serde::Deserialize;
+use utoipa::IntoParams;
 
 use crate::api::Backend;
 use crate::api::error::ApiResult;
-use crate::api::extract::Parsed;
+use crate::api::extract::{FromHead, Parsed, parse_query};
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct RollbackQuery {
+    /// The `next_cursor` of the previous page.
+    cursor: Option<FileId>,
+}
+
+impl FromHead for RollbackQuery {
+    fn from_head(head: &Parts) -> DriveResult<Self> {
+        parse_query(head)
+    }
+}
+
+/// Continue the files of recovered homes from their off-site copies (admin only)
+///
+/// It follows a recovery, and is repeated until `next_cursor` is null. It changes no file that was saved since.
+#[utoipa::path(
+    post, path = "/v1/recoveries/rollbacks", tag = "membership", params(RollbackQuery),
+    responses((status = OK, description = "One page", body = RollbackReport))
+)]
+pub async fn roll_back_files(
+    State(backend): State<Backend>,
+    Parsed(RollbackQuery { cursor }): Parsed<RollbackQuery>,
+) -> ApiResult<Json<RollbackReport>> {
+    Ok(Json(backend.administration.roll_back_files(cursor).await?))
+}
 
 /// Tell whether the drive has a version, which a restore may have undone
 #[utoipa::path(

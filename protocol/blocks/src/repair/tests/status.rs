@@ -107,7 +107,7 @@ fn drain_of_a_server_that_imports_its_packs_ends_only_after_the_import() {
     cluster.restart_peer(server);
     cluster.drain_server(server);
     assert_eq!(cluster.count_remaining_replicas(server), None);
-    cluster.simulation.block_on(cluster.get_repair(server).adopt_imported_replicas());
+    cluster.simulation.block_on(cluster.get_repair(server).adopt_imported_replicas(|_| true));
     cluster.simulation.run_for(Duration::from_secs(10));
     assert_eq!(cluster.count_remaining_replicas(server), Some(0));
 }
@@ -126,7 +126,7 @@ fn retired_server_that_has_lost_its_references_hands_over_its_last_copies() {
     }
     assert_eq!(cluster.list_retaining_servers(content.root), [server]);
 
-    simulation.block_on(repair.adopt_imported_replicas());
+    simulation.block_on(repair.adopt_imported_replicas(|_| true));
     let is_drained = (0..600).any(|_| {
         simulation.run_for(Duration::from_millis(100));
         cluster.count_remaining_replicas(server) == Some(0)

@@ -6,7 +6,7 @@ use meshdrive_core::roster::LinkClass;
 use meshdrive_core::topology::{Health, Topology};
 use serde::{Deserialize, Serialize};
 
-use super::placement::Placement;
+use super::placement::{Placement, select_off_site_server};
 use super::tracker::{Pattern, Scope};
 
 /// Servers tried for one job before the fallback: one more than the 2 that may fail together.
@@ -91,6 +91,13 @@ impl SourceSelector<'_> {
         let mut holders: Vec<PeerId> = origin.placement.iterate_peers().rev().collect();
         holders
             .retain(|&peer| topology.is_server(peer) && Some(peer) != origin.writer && (is_page || has_stripe(peer)));
+        // It probably has the tree of a home, which then need not leave that slow site again.
+        let is_behind_slow_link = |&holder: &PeerId| !topology.is_local(holder) && !topology.is_well_connected(holder);
+        let off_site_server = (holders.iter().all(is_behind_slow_link) && origin.writer.is_none())
+            .then(|| select_off_site_server(topology, origin.file_key, get_health));
+        let off_site_server = off_site_server.flatten().filter(|server| !holders.contains(server));
+        holders.extend(off_site_server);
+        let has_stripe = |peer| has_stripe(peer) || Some(peer) == off_site_server;
         let tree_holders = holders.clone();
         let is_other = |peer: &&PeerId| Some(**peer) != origin.writer && !tree_holders.contains(peer);
         holders.extend(origin.placement.delta_holders.iter().filter(is_other));

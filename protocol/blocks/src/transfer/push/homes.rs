@@ -11,6 +11,9 @@ use crate::transfer::policy::broadcast::{BroadcastPlan, PushEdge, select_push_pr
 
 /// The holders send each site its own copy if all those take the uplink less time than a further hop does.
 const MAX_DIRECT_PUSH_TIME: Duration = Duration::from_millis(30);
+/// A single copy costs this many times its transfer time, so a writer's pushes queue for at most 50 ms. A later one would
+/// arrive after the off-site server is asked for it, and leave twice.
+const SINGLE_COPY_COST_FACTOR: u32 = 20;
 
 impl BlockService {
     /// Returns the edges along which `length` bytes reach the well-connected sites from `holders`, which are at this site.
@@ -26,6 +29,8 @@ impl BlockService {
         let (mut plan, mut edges) = (BroadcastPlan::new(&topology, length), Vec::new());
         holders.iter().for_each(|&holder| if is_direct { plan.add_seed(holder) } else { plan.add_leaf(holder) });
         if !is_direct {
+            let cost = uplink.compute_transfer_time(length) * SINGLE_COPY_COST_FACTOR;
+            self.home_push_budget.lock().try_acquire(cost, self.environment.get_time()).then_some(())?;
             edges.push(PushEdge { sender, receiver, priority: select_push_priority(length) });
             plan.add_relayed_seed(receiver, false);
         }
