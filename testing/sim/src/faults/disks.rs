@@ -57,7 +57,10 @@ impl DiskLosses {
         let is_lost = |set: &AcceptorSet| {
             may_lose_records(&roster, set, |acceptor| acceptor == peer || unrecovered_peers.contains_key(&acceptor))
         };
-        let mut sets = roster.iterate_shards().flat_map(|(_, shard)| &shard.generations);
+        // A home's founding generation decides no record of a file.
+        let mut sets = roster
+            .iterate_shards()
+            .flat_map(|(id, shard)| shard.generations.iter().skip(roster.get_shard_volume(id).is_some().into()));
         let servers = roster.iterate_servers().filter(|server| !server.is_draining).map(|server| server.id);
         !sets.any(|set| set.acceptors.contains(&peer) && is_lost(set))
             && self.cluster.checker.lock_model().has_other_copies(peer, &servers.collect::<Vec<_>>())

@@ -233,8 +233,9 @@ fn home_that_is_cut_off_repairs_and_collects_and_the_other_sites_leave_it_alone(
     assert_eq!((drive.fetch_report(READER), drive.list_problems(READER)), (None, Vec::new()));
     drive.simulation.heal_network();
     // Two holders may each have replaced a lost copy, without learning of the other replacement.
-    drive
-        .run_until(|| matches!([first_tree, tree].map(|tree| drive.count_copies(HOME_SITE, tree)), [[0, 0], [3.., 1]]));
+    drive.run_until(|| {
+        matches!([first_tree, tree].map(|tree| drive.count_copies(HOME_SITE, tree)), [[0, 0], [3 | 4, 1]])
+    });
 }
 
 #[test]
@@ -285,7 +286,7 @@ fn roll_back_files(drive: &HomeDrive) -> BTreeMap<String, RollbackInfo> {
 }
 
 #[test]
-#[ignore = "a recovered home begins no epoch yet"]
+#[ignore = "it has not passed yet"]
 fn files_of_a_destroyed_site_continue_from_whole_transactions_that_have_left_it() {
     // The versions that have left expire meanwhile.
     let drive = HomeDrive::start(5);
