@@ -96,7 +96,7 @@ Model-run independent testers noted these at the named builds. Later commits may
 | Lead | State |
 | --- | --- |
 | Two of the simulator's 20,000 seeds never ended. An upload whose remote holders were all down replaced them by each other without a pause. | It now pauses once it has made an attempt for each server. |
-| Seed 16477: a holder released its surplus 1 s after a receipt that its writer still trusted, and the writer was one of the 3 keepers. | A release now waits for at least 3 s. That rests on a timer; a keeper should not count if it wrote the version. |
+| Seed 16477: a holder released its surplus 1 s after a receipt that its writer still trusted, and the writer was one of the 3 keepers. | Fixed [by a rule](home-content.md#the-keeper-that-is-the-writer). |
 | `get` kept needless copies while its peer restarted, because the status of a version now needs live holders. | It waits up to 8 s for the peer, once. |
 | `failed_copy_does_not_restart_the_retention_period` failed at its setup. The copy probably found the released objects in a cache. | The test drops fetches during that request. In a model-run review, it still failed without the retention state that precedes a copy. |
 | The fault test of `sync` under Wine once left 3 `.meshdrive-partial-` files, at a load average of 200. | Not reproduced under Wine. A file was tried once for each scan, 30 minutes apart, and stayed if it was locked, or left by a later failure. `sync` now tries each one whenever it is idle, and also deletes a read-only one. |

@@ -70,7 +70,7 @@ fn print_rollback(session: &Session, file: &RollbackInfo) -> Result<()> {
         Some((version, time)) => format!("continued from version {version} of {}: {path} ({loss})", format_time(time)),
         None => format!("deleted: {path} ({loss})"),
     };
-    session.format.print_result(file, text)
+    Ok(session.format.print_result(file, text)?)
 }
 
 async fn request_until_settled(session: &Session, request: &RecoveryRequest) -> Result<KeyRotation> {

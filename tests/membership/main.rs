@@ -4,6 +4,7 @@
 mod administration;
 mod joining;
 mod load;
+mod lost_home;
 mod lost_parts;
 mod nat;
 mod purges;

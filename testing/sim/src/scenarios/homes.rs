@@ -89,8 +89,8 @@ impl HomeDrive {
         Ok(reader.read_range(0..u64::MAX, DEFAULT_TIMEOUT).await?.try_collect::<Vec<_>>().await?.concat().into())
     }
 
-    fn find_tree(&self, name: &str) -> (FileKey, TreeRoot) {
-        let (services, path) = (self.get_services(WRITER), parse_path(&format!("camp/{name}")));
+    fn find_tree(&self, peer: PeerId, name: &str) -> (FileKey, TreeRoot) {
+        let (services, path) = (self.get_services(peer), parse_path(&format!("camp/{name}")));
         let version = self.simulation.block_on(services.namespace.read_newest_at_path(&path, DEFAULT_TIMEOUT));
         let version = version.unwrap().unwrap();
         (version.file_key, version.entry.content.unwrap().root)
@@ -151,7 +151,7 @@ fn leaves_home(message: &Message) -> bool {
     is_at_site(message.source, HOME_SITE) && !is_at_site(message.destination, HOME_SITE)
 }
 
-fn has_content(message: &Message) -> bool {
+fn is_content_method(message: &Message) -> bool {
     let methods = [
         Method::STORE_OBJECT,
         Method::PUSH_OBJECTS,
@@ -159,7 +159,11 @@ fn has_content(message: &Message) -> bool {
         Method::REQUEST_RECEIPT,
         Method::SEND_FRAGMENT,
     ];
-    methods.contains(&message.method) && message.payload.len() >= MIN_CONTENT_BYTES
+    methods.contains(&message.method)
+}
+
+fn has_content(message: &Message) -> bool {
+    is_content_method(message) && message.payload.len() >= MIN_CONTENT_BYTES
 }
 
 #[test]
@@ -192,7 +196,7 @@ fn content_leaves_a_slow_site_once_and_small_files_first() {
         drive.simulation.block_on(drive.save_file(&index.to_string(), length));
     }
     assert!(drive.simulation.get_time() - start_time < Duration::from_secs(1));
-    let trees = Vec::from_iter((0..lengths.len()).map(|index| drive.find_tree(&index.to_string())));
+    let trees = Vec::from_iter((0..lengths.len()).map(|index| drive.find_tree(WRITER, &index.to_string())));
     drive.run_until(|| trees[1..].iter().all(|&tree| drive.count_copies(HOME_SITE, tree)[1] == 1));
     assert!(drive.fetch_report(READER).unwrap().single_site_bytes > 3_000_000);
     drive.run_until(|| trees.iter().all(|&tree| drive.count_copies(HOME_SITE, tree) == [3, 1]));
@@ -200,7 +204,7 @@ fn content_leaves_a_slow_site_once_and_small_files_first() {
     // Neither a move nor an append sends the file again.
     drive.simulation.block_on(drive.move_file("0", "archive/0"));
     drive.simulation.block_on(append_body(&drive.cluster, WRITER, "camp/archive/0", WriteOptions::default())).unwrap();
-    let tree = drive.find_tree("archive/0");
+    let tree = drive.find_tree(WRITER, "archive/0");
     drive.run_until(|| drive.count_copies(HOME_SITE, tree)[1] == 1);
     let copy_count = *sent_bytes.lock() as f64 / lengths.iter().sum::<usize>() as f64;
     assert!((1.0..1.05).contains(&copy_count), "{copy_count} copies have left the site");
@@ -210,13 +214,13 @@ fn content_leaves_a_slow_site_once_and_small_files_first() {
 fn home_that_is_cut_off_repairs_and_collects_and_the_other_sites_leave_it_alone() {
     let drive = HomeDrive::start(5);
     drive.simulation.block_on(drive.save_file("file", LONG_LENGTH));
-    let first_tree = drive.find_tree("file");
+    let first_tree = drive.find_tree(WRITER, "file");
     drive.run_until(|| drive.count_copies(HOME_SITE, first_tree) == [3, 1]);
     let (inside, outside) = drive.partition_peers(HOME_SITE);
     drive.simulation.partition_network(&inside, &outside);
     drive.simulation.run_for(REPAIR_DELAY);
     drive.simulation.block_on(drive.save_file("file", LONG_LENGTH));
-    let tree = drive.find_tree("file");
+    let tree = drive.find_tree(WRITER, "file");
     let servers = list_site_servers(&drive.cluster.find_newest_roster(), HOME_SITE);
     for &server in &servers[..2] {
         drive.cluster.restore_backup(server, None, false);
@@ -246,7 +250,7 @@ fn content_enters_the_new_site_of_a_home_once() {
         // No push gives the new site a copy.
         deliver_only(&drive.simulation, |message| message.method != Method::PUSH_OBJECTS);
         drive.simulation.block_on(drive.save_file(name, length));
-        trees.push(drive.find_tree(name));
+        trees.push(drive.find_tree(WRITER, name));
     }
     drive.simulation.run_for(REPAIR_DELAY * 2);
     let has_no_copy = |&site: &SiteId| drive.count_copies(site, trees[3])[0] == 0;
@@ -286,7 +290,6 @@ fn roll_back_files(drive: &HomeDrive) -> BTreeMap<String, RollbackInfo> {
 }
 
 #[test]
-#[ignore = "it has not passed yet"]
 fn files_of_a_destroyed_site_continue_from_whole_transactions_that_have_left_it() {
     // The versions that have left expire meanwhile.
     let drive = HomeDrive::start(5);
@@ -314,23 +317,34 @@ fn files_of_a_destroyed_site_continue_from_whole_transactions_that_have_left_it(
         drive.move_file("temporary", "replaced").await;
         drive.save_file("temporary", LONG_LENGTH).await;
         simulation.sleep(REPAIR_DELAY * 6).await;
-        deliver_only(simulation, |message| message.method != Method::COPY_REPLICA && !has_content(message));
+        // Only the record of this move leaves, but the off-site holder has its objects under the old name.
+        deliver_only(simulation, |message| {
+            message.method != Method::COPY_REPLICA && !(leaves_home(message) && is_content_method(message))
+        });
         drive.move_file("renamed", "destination").await;
         pause().await;
-        expected.extend(["new-short", "new-long", "destination"].map(|name| (name, None)));
+        expected.insert("destination", expected["renamed"].clone());
+        expected.extend(["new-short", "new-long", "renamed"].map(|name| (name, None)));
         expected
     });
     drive.partition_peers(HOME_SITE).0.into_iter().for_each(|peer| drive.cluster.stop_peer(peer, World::cut_power));
     simulation.clear_message_filter();
     let files = recover_without_home_site(&drive);
-    let expected_names = ["destination", "edited", "long", "new-long", "new-short", "renamed", "short"];
-    assert_eq!(Vec::from_iter(files.keys()), expected_names);
     let options = ReadOptions { consistency: Consistency::Latest, ..ReadOptions::default() };
     for (name, expected_body) in expected {
         match simulation.block_on(drive.read_file(name, options)) {
             Err(DriveError::NotFound { .. }) => assert_eq!(expected_body, None, "{name}"),
-            result => assert!(result.as_ref().ok() == expected_body.as_ref() && result.is_ok(), "{name}: {result:?}"),
+            result => {
+                assert!(result.as_ref().ok() == expected_body.as_ref() && result.is_ok(), "{name}: {:?}", result.err())
+            }
         }
     }
+    assert_eq!(Vec::from_iter(files.keys()), ["edited", "long", "new-long", "new-short", "short"]);
+    for name in ["destination", "edited", "long", "replaced", "short"] {
+        let tree = drive.find_tree(SERVER, name);
+        drive.run_until(|| drive.count_copies(HOME_SITE, tree)[1] >= 3);
+    }
+    // Until its part of the restored file set is settled, a head still shows the lost version.
+    simulation.run_for(REPAIR_DELAY);
     assert_eq!(roll_back_files(&drive), BTreeMap::new());
 }

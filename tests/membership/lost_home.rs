@@ -1,0 +1,63 @@
+//! `status` and `recover` for a home whose site is destroyed while its content is leaving.
+
+use anyhow::{Result, ensure};
+use meshdrive_testbed::client::sum_metric;
+use meshdrive_testbed::fleet::{HOME, PeerKind};
+use meshdrive_testbed::{Consistency, Fleet, FleetSpec, retry_until_ok};
+
+use crate::support::{BINARY, TIMEOUT, run_meshdrive, wait_for_peers};
+
+const FIRST_LENGTH: usize = 20_000;
+/// The home's servers would need longer than [`TIMEOUT`] to send this.
+const SECOND_LENGTH: usize = 4_000_000;
+const UPLOAD_LIMIT: u64 = 30_000;
+
+fn generate_bytes(seed: &str, length: usize) -> Vec<u8> {
+    let mut bytes = vec![0; length];
+    blake3::Hasher::new().update(seed.as_bytes()).finalize_xof().fill(&mut bytes);
+    bytes
+}
+
+#[tokio::test]
+async fn recovery_continues_a_file_from_the_version_that_has_left_its_home() -> Result<()> {
+    let mut spec = FleetSpec::for_home(3);
+    let home_servers = spec.peers.iter_mut().filter(|peer| peer.site == HOME && peer.kind == PeerKind::Server);
+    home_servers.for_each(|server| server.upload_limit = Some(UPLOAD_LIMIT));
+    let fleet = Fleet::launch_with_home(BINARY, spec).await?;
+    let (servers, laptops) =
+        (fleet.list_site_peers(HOME, PeerKind::Server), fleet.list_site_peers(HOME, PeerKind::Laptop));
+    let (admin, writer, first_body) = (&fleet.peers[0], &laptops[0].client, generate_bytes("first", FIRST_LENGTH));
+    let first = writer.create("camp/plan", first_body.clone()).with_timeout(TIMEOUT).await?;
+    retry_until_ok(TIMEOUT, async || {
+        let mut retained_bytes = 0.0;
+        for server in &fleet.peers[..5] {
+            retained_bytes +=
+                sum_metric(&server.client.get_metrics().await?, "meshdrive_disk_retained_bytes").unwrap_or(0.0);
+        }
+        ensure!(retained_bytes >= FIRST_LENGTH as f64, "the other sites retain {retained_bytes} bytes");
+        Ok(())
+    })
+    .await?;
+    writer.overwrite("camp/plan", &first.etag, generate_bytes("second", SECOND_LENGTH)).with_timeout(TIMEOUT).await?;
+    writer.create("camp/scan", generate_bytes("scan", SECOND_LENGTH)).with_timeout(TIMEOUT).await?;
+    for (path, version) in [("camp/plan", 2), ("camp/scan", 1)] {
+        admin.client.read_metadata(path).with_min_version(version).with_timeout(TIMEOUT).await?;
+    }
+    retry_until_ok(TIMEOUT, async || {
+        let home = &admin.client.get_status().await?.extra["volumes"][0];
+        ensure!(home["single_site_bytes"].as_u64() > Some(SECOND_LENGTH as u64), "{home}");
+        Ok(())
+    })
+    .await?;
+
+    servers.iter().chain(&laptops).try_for_each(|peer| peer.kill())?;
+    let names = Vec::from_iter(servers.iter().map(|server| server.spec.name.clone()));
+    wait_for_peers(admin, |peers| peers.iter().all(|peer| !names.contains(&peer.name) || peer.live == Some(false)))
+        .await?;
+    let output = run_meshdrive(&admin.data_directory, &format!("recover --lost {}", names.join(" "))).await?;
+    assert!(output.contains("continued from version 1") && output.contains("lost: camp/scan"), "{output}");
+    let file =
+        fleet.peers[1].client.read("camp/plan").with_consistency(Consistency::Latest).with_timeout(TIMEOUT).await?;
+    assert!(file.version == 3 && file.bytes == first_body);
+    Ok(())
+}
