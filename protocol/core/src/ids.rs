@@ -151,6 +151,11 @@ impl DirectoryId {
         Self::ROOT.add_volume_id(Some(volume))
     }
 
+    /// Returns the first bytes of each ID in `volume`.
+    pub fn get_volume_prefix(volume: VolumeId) -> [u8; 8] {
+        std::array::from_fn(|index| Self::for_volume_root(volume).0[index])
+    }
+
     fn add_volume_id(mut self, volume: Option<VolumeId>) -> Self {
         if let Some(VolumeId(number)) = volume {
             self.0[..6].copy_from_slice(&Self::VOLUME_TAG);

@@ -30,6 +30,7 @@ mod save_to_read;
 mod shapefiles;
 mod slow_uplinks;
 mod surplus;
+mod volume_changes;
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -14,6 +14,8 @@ use meshdrive_roster::RosterStore;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use crate::heads::undone::{REPLACED_HEADS, UnverifiedHead};
+use crate::heads::undone_volumes::remove_volume_heads;
 use crate::heads::{HeadError, HeadStore, ShardTable};
 
 /// Maps a shard to its [`StateEpoch`]. The row with the empty key counts the discarded roster branches that they reflect.
@@ -41,8 +43,17 @@ pub(super) fn load_state_epochs(environment: &Environment, roster: &Arc<RosterSt
     let read_state = move |shard: ShardId| {
         database.get_value::<StateEpoch>(STATE_EPOCHS, &shard.0.to_be_bytes()).unwrap_or_default()
     };
-    if environment.database.get_value(STATE_EPOCHS, &[]).unwrap_or(0) != branch_count {
-        let mut batch = WriteBatch::default();
+    let known_branch_count = environment.database.get_value(STATE_EPOCHS, &[]).unwrap_or(0);
+    if known_branch_count != branch_count {
+        let (database, mut batch) = (&*environment.database, WriteBatch::default());
+        if let Some((old_roster, volumes)) = roster.find_undone_volumes(known_branch_count) {
+            volumes.iter().for_each(|volume| remove_volume_heads(database, &old_roster, volume));
+            for prefix in volumes.iter().filter_map(|volume| Some(volume.home?.shard.0.to_be_bytes())) {
+                let rows = database.iterate_prefix::<UnverifiedHead>(REPLACED_HEADS, prefix.into());
+                rows.for_each(|(key, _)| database.delete_value(REPLACED_HEADS, key));
+                database.delete_value(STATE_EPOCHS, prefix);
+            }
+        }
         for (shard, _) in roster.get_roster().iterate_file_shards() {
             batch.put(STATE_EPOCHS, shard.0.to_be_bytes(), &StateEpoch { is_foreign: true, ..read_state(shard) });
         }

@@ -11,6 +11,7 @@ mod reconciliation;
 mod shard_table;
 mod store;
 mod undone;
+mod undone_volumes;
 
 use meshdrive_core::certificate::VerificationError;
 use meshdrive_core::environment::TransportError;

@@ -99,6 +99,8 @@ pub struct HeadStore {
 impl HeadStore {
     /// Opens the stored heads and serves other peers' pulls.
     pub fn start(environment: Environment, roster: Arc<RosterStore>) -> Arc<Self> {
+        // This may remove heads, so it precedes the fingerprints.
+        let state_epochs = load_state_epochs(&environment, &roster);
         let database = environment.database.clone();
         let load_fingerprint = move |shard| {
             let children = STORED_INDEX.read_child_fingerprints(&*database, LogRange::from_shard(shard));
@@ -108,7 +110,7 @@ impl HeadStore {
         let store = Arc::new(Self {
             fetch_window: Semaphore::new(FETCH_WINDOW_LENGTH),
             change_queue: ChangeQueue::load(&*environment.database),
-            state_epochs: load_state_epochs(&environment, &roster),
+            state_epochs,
             environment,
             roster,
             shard_fingerprints,
@@ -303,13 +305,7 @@ impl HeadStore {
         fingerprint.replace_head(log, ids.0, ids.1);
         self.queue_write(write, &mut batch);
         if let LogId::File(file_key) = log {
-            let encode_key = |directory: DirectoryId| [&directory.0[..], &key].concat();
-            for directory in old_head.into_iter().flat_map(|head| iterate_directory_ids(head)) {
-                batch.delete(DIRECTORY_LOGS, encode_key(directory));
-            }
-            for directory in head.into_iter().flat_map(|head| iterate_directory_ids(head)) {
-                batch.put(DIRECTORY_LOGS, encode_key(directory), &file_key);
-            }
+            update_directory_logs(file_key, old_head, head.map(Arc::as_ref), &mut batch);
         }
         let Some(head) = head else {
             batch.delete(table, key);
@@ -395,7 +391,23 @@ impl HeadStore {
     }
 }
 
-fn locate_head(log: LogId) -> Option<(Table, Vec<u8>)> {
+/// Adds to `batch` what makes [`DIRECTORY_LOGS`] follow the head of `file_key` from `old_head` to `head`.
+pub(super) fn update_directory_logs(
+    file_key: FileKey,
+    old_head: Option<&CertifiedRecord>,
+    head: Option<&CertifiedRecord>,
+    batch: &mut WriteBatch,
+) {
+    let encode_key = |directory: DirectoryId| [&directory.0[..], &file_key.to_bytes()].concat();
+    for directory in old_head.into_iter().flat_map(|head| iterate_directory_ids(head)) {
+        batch.delete(DIRECTORY_LOGS, encode_key(directory));
+    }
+    for directory in head.into_iter().flat_map(|head| iterate_directory_ids(head)) {
+        batch.put(DIRECTORY_LOGS, encode_key(directory), &file_key);
+    }
+}
+
+pub(super) fn locate_head(log: LogId) -> Option<(Table, Vec<u8>)> {
     match log {
         LogId::File(file_key) => Some((FILE_HEADS, file_key.to_bytes().into())),
         LogId::Control(shard) => Some((CONTROL_HEADS, shard.0.to_be_bytes().into())),

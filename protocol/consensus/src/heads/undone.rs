@@ -15,7 +15,7 @@ use crate::heads::store::HeadWrite;
 use crate::heads::{HeadError, HeadStore};
 
 /// Maps a shard, a file key and a signature to an [`UnverifiedHead`] that a higher head has replaced.
-const REPLACED_HEADS: Table = Table(26);
+pub(super) const REPLACED_HEADS: Table = Table(26);
 /// The heads that a scan of a shard holds in memory.
 const SCAN_PAGE_LENGTH: usize = 256;
 
@@ -167,7 +167,7 @@ impl HeadStore {
     }
 
     /// Has `write_batch` write `batch` with the changes of the undo hooks for `undone`. The caller holds the shard's lock.
-    fn hand_over(
+    pub(super) fn hand_over(
         &self,
         undone: Option<&UnverifiedHead>,
         current_head: Option<&CertifiedRecord>,

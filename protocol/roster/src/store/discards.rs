@@ -7,6 +7,7 @@ use meshdrive_core::encryption::SecretKey;
 use meshdrive_core::environment::{Table, WriteBatch};
 use meshdrive_core::ids::{KeyVersion, RosterVersion};
 use meshdrive_core::roster::Roster;
+use meshdrive_core::volumes::Volume;
 
 use super::{RECORDS, REQUESTS, RosterStore};
 use crate::error::RosterError;
@@ -49,6 +50,16 @@ impl RosterStore {
             Self::apply_record(&mut log, &mut keys, record)?;
         }
         Ok(DiscardedBranch { records, roster: log.roster, keys })
+    }
+
+    /// Returns the roster of the discarded branch at `index`, with those of its volumes that the drive's log lacks.
+    pub fn find_undone_volumes(&self, index: u32) -> Option<(Arc<Roster>, Vec<Volume>)> {
+        let indexes = index..self.count_discarded_branches();
+        let fork_slot = indexes.filter_map(|index| Some(self.list_discarded_records(index).first()?.slot)).min()?;
+        let roster = self.load_discarded_branch(index).ok()?.roster;
+        let volumes =
+            roster.volumes.list_rows().iter().filter(|volume| volume.created_at >= fork_slot).cloned().collect();
+        Some((roster, volumes))
     }
 
     /// Returns all records of the branch at `index` after the first.

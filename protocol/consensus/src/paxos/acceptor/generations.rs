@@ -74,13 +74,18 @@ fn encode_key(shard: ShardId, generation: Generation) -> Vec<u8> {
     [&shard.0.to_be_bytes()[..], &generation.to_be_bytes()].concat()
 }
 
+/// Returns how many discarded roster branches the stored state reflects.
+pub fn count_known_branches(database: &(dyn Database + 'static)) -> u32 {
+    database.get_value(KNOWN_SHARDS, &[]).unwrap_or(0)
+}
+
 /// Prepares the stored state for a roster that has left `branch_count` branches.
 ///
 /// Another branch uses the numbers of generations again. So this acceptor drops its votes and its standing, and returns
 /// as if its disk were empty.
 pub fn prepare_stored_state(database: &(dyn Database + 'static), branch_count: u32) {
     let mut batch = WriteBatch::default();
-    if database.get_value(KNOWN_SHARDS, &[]).unwrap_or(0) != branch_count {
+    if count_known_branches(database) != branch_count {
         for table in [GENERATIONS, RESERVATIONS, KNOWN_SHARDS, VOTES] {
             let rows = database.scan(table, Bound::Unbounded, Bound::Unbounded, usize::MAX);
             rows.into_iter().for_each(|(key, _)| batch.delete(table, key));

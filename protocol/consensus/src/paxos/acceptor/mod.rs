@@ -109,6 +109,11 @@ impl Acceptor {
         let LogReader { environment, roster, logs, client, history, metrics } = (*reader).clone();
         let promise_bounds = PromiseBounds::load(&environment);
         let branch_count = roster.count_discarded_branches();
+        let undone_volumes = roster.find_undone_volumes(generations::count_known_branches(&*environment.database));
+        for home in undone_volumes.iter().flat_map(|(_, volumes)| volumes).filter_map(|volume| volume.home) {
+            // Another home may get the same shard number.
+            while history.delete_page(home.shard) {}
+        }
         generations::prepare_stored_state(&*environment.database, branch_count);
         let votes = Mutex::new(votes::load_votes(&environment, &roster.get_roster()));
         let may_be_first_start = roster.has_initial_genesis() && branch_count == 0;

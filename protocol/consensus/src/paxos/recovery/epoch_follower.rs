@@ -49,6 +49,7 @@ impl EpochFollower {
     async fn follow_roster(self: Arc<Self>) {
         let LogReader { environment, roster: store, logs, .. } = &*self.reader;
         logs.heads.wait_for_hooks().await;
+        logs.heads.hand_over_volume_heads().await;
         let mut roster = store.get_roster();
         loop {
             for (shard, _) in roster.iterate_file_shards() {

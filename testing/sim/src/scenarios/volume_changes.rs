@@ -1,0 +1,151 @@
+//! The life of a volume: interrupted creations, changes of a home's acceptors, a deletion that races a save, and a restore.
+
+use meshdrive_core::interface::{Drive, NewVolume, ReadOptions};
+use meshdrive_core::volumes::Volume;
+
+use super::*;
+use crate::resaves::read_file;
+
+/// Each of the 3 sites has 4.
+const SERVER_COUNT: u32 = 12;
+const WRITER: PeerId = PeerId(SERVER_COUNT);
+/// Longer than any handover or epoch takes.
+const SETTLEMENT_DURATION: Duration = Duration::from_secs(60);
+
+struct Fixture {
+    cluster: Arc<Cluster>,
+    simulation: Simulation,
+}
+
+impl Fixture {
+    fn start(repair_delay_seconds: u64) -> Self {
+        let simulation = Simulation::new(1);
+        let topology = Topology { repair_delay_seconds, cache_sizes: &[1 << 30], ..build_topology(SERVER_COUNT, 2) };
+        let (cluster, history) = Cluster::start_for_restores(simulation.get_world(), build_plan(topology));
+        history.history.lock().restore_count = 1;
+        simulation.run_for(DEFAULT_TIMEOUT);
+        Self { cluster, simulation }
+    }
+
+    fn get_site_name(&self, site: usize) -> String {
+        self.cluster.find_newest_roster().sites[site].name.clone()
+    }
+
+    /// Commits only the row, as a call that is interrupted does.
+    fn add_row(&self, name: &str, site: Option<usize>) -> Volume {
+        let request = NewVolume { name: name.to_owned(), home: site.map(|site| self.get_site_name(site)) };
+        let admin = self.cluster.get_services(SERVER).unwrap();
+        let volume = self.simulation.block_on(admin.membership.add_volume_row(&request, DEFAULT_TIMEOUT)).unwrap();
+        self.simulation.run_for(DEFAULT_TIMEOUT);
+        volume
+    }
+
+    fn save_file(&self, path: &str) -> VersionInfo {
+        self.simulation.block_on(append_body(&self.cluster, WRITER, path, WriteOptions::default())).unwrap()
+    }
+
+    fn has_file(&self, peer: PeerId, path: &str) -> bool {
+        let (services, path) = (self.cluster.get_services(peer).unwrap(), parse_path(path));
+        self.simulation.block_on(read_file(&services, &path, ReadOptions::default())).unwrap().is_some()
+    }
+
+    /// Returns the acceptors of the only home, after its handovers.
+    fn list_settled_acceptors(&self) -> Vec<u32> {
+        self.simulation.run_for(SETTLEMENT_DURATION);
+        let roster = self.cluster.find_newest_roster();
+        let [set] = roster.shards.last().unwrap().get_active_sets() else { panic!("a handover is open") };
+        set.acceptors.iter().map(|acceptor| acceptor.0).collect()
+    }
+
+    fn set_draining(&self, server: u32, is_draining: bool) {
+        let (admin, name) = (self.cluster.get_services(SERVER).unwrap(), get_peer_name(PeerId(server)));
+        self.simulation.block_on(admin.membership.set_draining(&name, is_draining, DEFAULT_TIMEOUT)).unwrap();
+    }
+}
+
+#[test]
+fn first_save_below_a_row_finishes_the_creation() {
+    let fixture = Fixture::start(3600);
+    for (name, site) in [("camp", Some(2)), ("archive", None)] {
+        let volume = fixture.add_row(name, site);
+        assert_eq!(fixture.save_file(&format!("{name}/north/a")).file_id.0.directory.get_volume_id(), Some(volume.id));
+        assert_eq!(fixture.add_row(name, site), volume);
+    }
+}
+
+#[test]
+fn home_keeps_an_absent_acceptor_and_has_remote_ones_only_below_three() {
+    let fixture = Fixture::start(5);
+    fixture.add_row("camp", Some(2));
+    fixture.save_file("camp/a");
+    fixture.cluster.stop_peer(PeerId(2), World::crash_peer);
+    assert_eq!(fixture.list_settled_acceptors(), [2, 5, 8, 11]);
+    fixture.cluster.start_peer(PeerId(2));
+    fixture.set_draining(11, true);
+    assert_eq!(fixture.list_settled_acceptors(), [2, 5, 8]);
+    fixture.set_draining(8, true);
+    let acceptors = fixture.list_settled_acceptors();
+    assert!(acceptors.len() == 3 && acceptors.contains(&2) && acceptors.contains(&5), "{acceptors:?}");
+    [8, 11].into_iter().for_each(|server| fixture.set_draining(server, false));
+    assert_eq!(fixture.list_settled_acceptors(), [2, 5, 8, 11]);
+    assert_eq!(fixture.save_file("camp/a").version, 2);
+}
+
+#[test]
+fn moved_home_has_its_history_without_the_old_site() {
+    let fixture = Fixture::start(3600);
+    fixture.add_row("camp", Some(2));
+    let [_, file_key] = [(); 2].map(|()| fixture.save_file("camp/a").file_id.0);
+    let (admin, site) = (fixture.cluster.get_services(SERVER).unwrap(), fixture.get_site_name(1));
+    fixture.simulation.block_on(admin.membership.move_home("camp", &site, DEFAULT_TIMEOUT.into())).unwrap();
+    assert_eq!(fixture.list_settled_acceptors(), [1, 4, 7, 10]);
+    [2, 5, 8, 11].into_iter().for_each(|server| fixture.cluster.stop_peer(PeerId(server), World::crash_peer));
+    let entries = fixture.simulation.block_on(admin.consensus.reader.read_versions(file_key, 1..=2, DEFAULT_TIMEOUT));
+    assert_eq!(entries.unwrap().len(), 2);
+}
+
+#[test]
+fn save_that_races_the_deletion_brings_the_volume_back() {
+    let fixture = Fixture::start(3600);
+    let (id, admin) = (fixture.add_row("camp", Some(2)).id, fixture.cluster.get_services(SERVER).unwrap());
+    let is_deleted = || {
+        fixture.simulation.run_for(DEFAULT_TIMEOUT);
+        fixture.cluster.find_newest_roster().get_volume(id).unwrap().is_deleted
+    };
+    let delete_volume = || admin.membership.set_volume_deleted(id, true, DEFAULT_TIMEOUT);
+    let options = WriteOptions { base_etag: Some(fixture.save_file("camp/old").etag), ..WriteOptions::default() };
+    fixture.simulation.block_on(admin.delete_file(&parse_path("camp/old"), options)).unwrap();
+    // The home is cut off with the writer, so neither learns of the deletion.
+    let (home_side, other_side): (Vec<_>, Vec<_>) =
+        (0..=SERVER_COUNT).map(PeerId).partition(|&peer| peer.0 % 3 == 2 || peer == WRITER);
+    fixture.simulation.partition_network(&home_side, &other_side);
+    fixture.simulation.block_on(delete_volume()).unwrap();
+    assert!(is_deleted());
+    fixture.save_file("camp/a");
+    fixture.simulation.heal_network();
+    fixture.simulation.run_for(SETTLEMENT_DURATION);
+    assert!(!is_deleted() && fixture.has_file(SERVER, "camp/a"));
+}
+
+#[test]
+fn files_of_a_volume_that_a_restore_has_undone_are_saved_again_outside_its_successor() {
+    for site in [Some(2), None] {
+        let fixture = Fixture::start(3600);
+        let (cluster, servers) = (&fixture.cluster, (0..SERVER_COUNT).map(PeerId));
+        let backups = Vec::from_iter(servers.clone().map(|server| (server, cluster.create_backup(server))));
+        let undone_volume = fixture.add_row("camp", site);
+        fixture.save_file("camp/north/a");
+        fixture.simulation.run_for(DEFAULT_TIMEOUT);
+        backups.into_iter().for_each(|(server, backup)| cluster.restore_backup(server, Some(backup), true));
+        servers.for_each(|server| cluster.start_peer(server));
+        fixture.simulation.run_for(SETTLEMENT_DURATION * 2);
+        assert!(fixture.has_file(SERVER, "camp/north/a"));
+
+        assert_eq!(fixture.add_row("depot", Some(2)).id, undone_volume.id);
+        fixture.save_file("depot/b");
+        let writer = cluster.get_services(WRITER).unwrap();
+        let (path, options) = (parse_path("depot"), ReadOptions::default());
+        let page = fixture.simulation.block_on(writer.list_directory(&path, Default::default(), options)).unwrap();
+        assert_eq!(Vec::from_iter(page.entries.iter().map(|entry| &entry.name[..])), ["b"]);
+    }
+}
