@@ -5,6 +5,8 @@ pub(crate) mod epochs;
 pub(crate) mod recovery;
 pub(crate) mod volumes;
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use meshdrive_core::capacities::Capacities;
 use meshdrive_core::codec::{decode, encode};
@@ -86,8 +88,8 @@ pub enum RosterChange {
     SuspendAttesters(Vec<(ShardId, (AcceptorSet, PeerId))>),
     /// Replaces [`Roster::capacities`]. Servers only.
     SetCapacities(Vec<(PeerId, u64)>),
-    /// Seals the last checkpoint of a scope, and advances its horizon. Roster acceptors and admins only.
-    Checkpoint(Scope),
+    /// Seals the last checkpoint of each of these scopes, and advances its horizon. Roster acceptors and admins only.
+    Checkpoint(BTreeSet<Scope>),
     /// Changes the volume table. Admins only, but a server may undo a deletion.
     ChangeVolume(VolumeChange),
 }
@@ -167,7 +169,9 @@ impl RosterChange {
             }
             Self::Recover(recovery) => recovery.apply_to(roster),
             Self::BeginEpoch(plan) => apply_epoch_plan(roster, plan),
-            Self::Checkpoint(scope) => roster.checkpoints.entry(*scope).or_default().add_checkpoint(version),
+            Self::Checkpoint(scopes) => {
+                scopes.iter().for_each(|&scope| roster.checkpoints.entry(scope).or_default().add_checkpoint(version))
+            }
             Self::ChangeVolume(change) => change.apply_to(roster),
             Self::ChangeTickets { .. } => {}
             &Self::ChangeDrive { retention_seconds, repair_delay_seconds } => {

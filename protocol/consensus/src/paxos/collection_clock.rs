@@ -124,8 +124,11 @@ impl CollectionClock {
             environment.sleep(RETRY_DELAY).await;
         }
         self.update_state(|state| {
+            let position = roster.get_roster().get_position();
+            // Each scope of a checkpoint causes a call.
+            let last = state.observations.pop_if(|(_, last)| last.record_id == position.record_id);
             state.observations.truncate(MAX_OBSERVATION_COUNT);
-            state.observations.push((time, roster.get_roster().get_position()));
+            state.observations.push((last.map_or(time, |(last_time, _)| last_time.max(time)), position));
         });
     }
 

@@ -2,8 +2,9 @@
 //!
 //! A collected part no longer names the other logs of its transaction. So such a link counts as satisfied only once this peer
 //! has *crossed* the horizon: it has synced all stored logs after the horizon's seal, and has dropped the entries that it
-//! would show in place of a part from before the horizon.
+//! would show in place of a part from before the horizon. No transaction crosses scopes, so each has its own.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,7 +14,7 @@ use meshdrive_core::checkpoints::Checkpoints;
 use meshdrive_core::disk_mutex::DiskMutex;
 use meshdrive_core::entry::Entry;
 use meshdrive_core::environment::{Environment, Table, WriteBatch, wait_until};
-use meshdrive_core::ids::{FileKey, RosterVersion, Version};
+use meshdrive_core::ids::{DirectoryId, FileKey, NameHash, RosterVersion, Version};
 use meshdrive_core::interface::Consistency;
 use meshdrive_core::record::LogId;
 use meshdrive_core::volumes::Scope;
@@ -26,7 +27,7 @@ use crate::gossip::view::HELD_LOGS;
 use crate::gossip::visibility_filter::WATERMARKS;
 use crate::gossip::{MetadataReader, ReadPolicy};
 
-/// Its row with the empty key has the [`State`].
+/// Maps the shard of a home to its [`State`], and the empty key to that of the hash shards.
 const HORIZON_STATE: Table = Table(153);
 /// Maps a checkpoint and a file key to a part that has outdated a fallback of that log, and is later than the checkpoint.
 const OUTDATED_FALLBACKS: Table = Table(154);
@@ -54,39 +55,54 @@ struct State {
 
 pub(crate) struct Horizon {
     environment: Environment,
-    state: DiskMutex<State>,
+    branch_count: u32,
+    states: DiskMutex<BTreeMap<Scope, State>>,
     changes: Event,
+}
+
+fn encode_scope(scope: Scope) -> Vec<u8> {
+    match scope {
+        Scope::HashShards => Vec::new(),
+        Scope::Home(shard) => shard.0.to_be_bytes().into(),
+    }
 }
 
 impl Horizon {
     pub fn load(environment: Environment, roster: &RosterStore) -> Self {
         let branch_count = roster.count_discarded_branches();
-        let stored = environment.database.get_value::<State>(HORIZON_STATE, &[]);
-        let state = stored.filter(|state| state.branch_count == branch_count);
-        let state = DiskMutex::new(state.unwrap_or(State { branch_count, ..State::default() }));
-        Self { environment, state, changes: Event::new() }
+        let load_state = |scope| {
+            let stored = environment.database.get_value::<State>(HORIZON_STATE, &encode_scope(scope));
+            Some((scope, stored.filter(|state| state.branch_count == branch_count)?))
+        };
+        let states = DiskMutex::new(roster.get_roster().iterate_scopes().filter_map(load_state).collect());
+        Self { environment, branch_count, states, changes: Event::new() }
     }
 
-    fn update_state(&self, update: impl FnOnce(&mut State)) {
-        let mut state = self.state.lock();
+    fn get_state(&self, scope: Scope) -> State {
+        self.states.lock().get(&scope).copied().unwrap_or_default()
+    }
+
+    fn update_state(&self, scope: Scope, update: impl FnOnce(&mut State)) {
+        let mut states = self.states.lock();
+        let state = states.entry(scope).or_insert(State { branch_count: self.branch_count, ..State::default() });
         let old_state = *state;
-        update(&mut state);
+        update(state);
         if *state != old_state {
-            self.environment.database.put_value(HORIZON_STATE, [], &*state);
+            self.environment.database.put_value(HORIZON_STATE, encode_scope(scope), &*state);
             self.changes.notify(usize::MAX);
         }
     }
 
-    /// Returns the checkpoint after which this peer has last synced. It speaks of heads that are read after this call.
-    pub fn get_synced_checkpoint(&self) -> RosterVersion {
-        self.state.lock().synced
+    /// Returns the checkpoint after which this peer has last synced `scope`. It speaks of heads that are read after this call.
+    pub fn get_synced_checkpoint(&self, scope: Scope) -> RosterVersion {
+        self.get_state(scope).synced
     }
 
-    /// Returns whether this laptop may take heads from a server that has last synced after `checkpoint`.
-    pub fn admit_server(&self, checkpoint: RosterVersion) -> bool {
-        let is_admitted = checkpoint >= self.state.lock().crossed.1;
+    /// Returns whether this laptop may take heads of `scope` from a server that has last synced it after `checkpoint`.
+    pub fn admit_server(&self, scope: Scope, checkpoint: RosterVersion) -> bool {
+        let is_admitted = checkpoint >= self.get_state(scope).crossed.1;
         if is_admitted {
-            self.update_state(|state| {
+            self.update_state(scope, |state| {
                 state.complete = state.complete.min(checkpoint);
                 state.next_complete = state.next_complete.min(checkpoint);
             });
@@ -96,79 +112,96 @@ impl Horizon {
 }
 
 impl Context {
-    fn get_checkpoints(&self) -> Checkpoints {
-        self.roster.get_roster().get_checkpoints(Scope::HashShards)
-    }
-
-    async fn wait_for_checkpoints(&self, condition: impl Fn(Checkpoints) -> bool) -> Checkpoints {
+    async fn wait_for_checkpoints(&self, scope: Scope, condition: impl Fn(Checkpoints) -> bool) -> Checkpoints {
         let mut roster = self.roster.get_roster();
-        while !condition(roster.get_checkpoints(Scope::HashShards)) {
+        while !condition(roster.get_checkpoints(scope)) {
             roster = self.roster.wait_for_version(roster.version + 1).await;
         }
-        roster.get_checkpoints(Scope::HashShards)
+        roster.get_checkpoints(scope)
     }
 
-    /// Waits up to `timeout` until this peer has crossed the horizon of its present roster, and returns whether it has.
-    pub async fn wait_for_crossing(&self, timeout: Duration) -> bool {
-        let (horizon, deadline) = (self.get_checkpoints().get_horizon(), self.environment.get_time() + timeout);
-        let has_crossed = || self.horizon.state.lock().crossed.0 >= horizon;
-        self.wait_for_condition(&self.horizon.changes, deadline, has_crossed).await
+    /// Waits up to `timeout` until this peer has crossed the horizon of `scope` in its present roster, and returns whether it has.
+    pub async fn wait_for_crossing(&self, scope: Scope, timeout: Duration) -> bool {
+        let horizon = self.roster.get_roster().get_checkpoints(scope).get_horizon();
+        let has_crossed = || self.horizon.get_state(scope).crossed.0 >= horizon;
+        self.wait_for_condition(&self.horizon.changes, self.environment.get_time() + timeout, has_crossed).await
     }
 
-    /// Returns the next page of the file keys that begin the keys of `table`.
-    pub fn list_table_keys(&self, table: Table, after: Option<FileKey>) -> Vec<FileKey> {
-        let start = after.map(|file_key| [&file_key.to_bytes()[..], &[u8::MAX; 8]].concat());
-        let start = start.as_deref().map_or(Bound::Unbounded, Bound::Excluded);
-        let rows = self.environment.database.scan(table, start, Bound::Unbounded, SCAN_PAGE_LENGTH);
-        let mut file_keys =
-            Vec::from_iter(rows.iter().filter_map(|(key, _)| Some(FileKey::from_bytes(*key.first_chunk()?))));
-        file_keys.dedup();
-        file_keys
+    /// Calls `visit` for each file key of `scope` that begins a key of `table`.
+    pub async fn visit_logs<F: Future<Output = ()>>(&self, scope: Scope, table: Table, visit: impl Fn(FileKey) -> F) {
+        let roster = self.roster.get_roster();
+        let volume = match scope {
+            Scope::HashShards => None,
+            Scope::Home(shard) => roster.get_shard_volume(shard).map(|volume| volume.id),
+        };
+        // The keys of a volume are adjacent, and its root directory has the first.
+        let directory = volume.map_or(DirectoryId::ROOT, DirectoryId::for_volume_root);
+        let mut start = Bound::Included(FileKey { directory, name_hash: NameHash([0; _]) }.to_bytes().to_vec());
+        loop {
+            let rows = self.environment.database.scan(
+                table,
+                start.as_ref().map(Vec::as_slice),
+                Bound::Unbounded,
+                SCAN_PAGE_LENGTH,
+            );
+            let mut file_keys =
+                Vec::from_iter(rows.iter().filter_map(|(key, _)| Some(FileKey::from_bytes(*key.first_chunk()?))));
+            file_keys.dedup();
+            file_keys.retain(|file_key| volume.is_none() || file_key.directory.get_volume_id() == volume);
+            let Some(last_key) = file_keys.last() else { return };
+            start = Bound::Excluded([&last_key.to_bytes()[..], &[u8::MAX; 8]].concat());
+            for file_key in file_keys {
+                if self.get_scope(file_key.directory) == scope {
+                    visit(file_key).await;
+                }
+                tokio::task::consume_budget().await;
+            }
+        }
     }
 }
 
 impl MetadataReader {
     pub(super) fn follow_checkpoints(self: &Arc<Self>) {
-        self.context.environment.spawn(self.clone().sync_after_checkpoints());
-        self.context.environment.spawn(self.clone().cross_horizons());
+        self.context.environment.spawn(self.clone().follow_scopes());
     }
 
-    async fn sync_after_checkpoints(self: Arc<Self>) {
-        let (context, horizon) = (&self.context, &self.context.horizon);
+    /// Starts the tasks of each scope at its first checkpoint.
+    async fn follow_scopes(self: Arc<Self>) {
+        let (Context { environment, roster: store, .. }, mut followed_scopes) = (&*self.context, BTreeSet::new());
         loop {
-            let synced = horizon.get_synced_checkpoint();
-            context.wait_for_checkpoints(|checkpoints| checkpoints.get_last() > synced).await;
-            if !context.is_server() {
-                let retention = Duration::from_secs(context.roster.get_roster().retention_seconds);
-                let delay = context.environment.generate_jitter((retention / SYNC_DELAY_DIVISOR).min(MAX_SYNC_DELAY));
-                let urgency = context.wait_for_checkpoints(|checkpoints| checkpoints.get_seal() > synced);
-                _ = context.environment.run_with_timeout(delay, urgency).await;
+            let roster = store.get_roster();
+            for &scope in roster.checkpoints.keys().filter(|&&scope| followed_scopes.insert(scope)) {
+                environment.spawn(self.clone().sync_after_checkpoints(scope));
+                environment.spawn(self.clone().cross_horizons(scope));
             }
-            let checkpoint = context.get_checkpoints().get_last();
-            horizon.update_state(|state| state.next_complete = checkpoint);
-            self.source.sync_stored_heads(checkpoint).await;
-            self.visit_logs(&[HELD_LOGS, WATERMARKS], async |file_key| self.note_outdated_fallbacks(file_key)).await;
-            horizon.update_state(|state| (state.synced, state.complete) = (checkpoint, state.next_complete));
-            if context.is_server() {
-                let crossed = horizon.state.lock().crossed.0;
-                context.collect_past_parts(crossed).await;
-                context.consensus.recovery.collection_clock.observe_roster().await;
-            } else {
-                // A server does that by itself. A laptop would lose the held entries at a later horizon.
-                self.visit_logs(&[HELD_LOGS], async |file_key| self.publish_head(file_key).await).await;
-            }
+            store.wait_for_version(roster.version + 1).await;
         }
     }
 
-    async fn visit_logs<F: Future<Output = ()>>(&self, tables: &[Table], visit: impl Fn(FileKey) -> F) {
-        for &table in tables {
-            let mut file_keys = self.context.list_table_keys(table, None);
-            while let Some(&last_key) = file_keys.last() {
-                for file_key in file_keys {
-                    visit(file_key).await;
-                    tokio::task::consume_budget().await;
-                }
-                file_keys = self.context.list_table_keys(table, Some(last_key));
+    async fn sync_after_checkpoints(self: Arc<Self>, scope: Scope) {
+        let (context, horizon) = (&self.context, &self.context.horizon);
+        loop {
+            let synced = horizon.get_synced_checkpoint(scope);
+            context.wait_for_checkpoints(scope, |checkpoints| checkpoints.get_last() > synced).await;
+            if !context.is_server() {
+                let retention = Duration::from_secs(context.roster.get_roster().retention_seconds);
+                let delay = context.environment.generate_jitter((retention / SYNC_DELAY_DIVISOR).min(MAX_SYNC_DELAY));
+                let urgency = context.wait_for_checkpoints(scope, |checkpoints| checkpoints.get_seal() > synced);
+                _ = context.environment.run_with_timeout(delay, urgency).await;
+            }
+            let checkpoint = context.roster.get_roster().get_checkpoints(scope).get_last();
+            horizon.update_state(scope, |state| state.next_complete = checkpoint);
+            self.source.sync_stored_heads(scope, checkpoint).await;
+            for table in [HELD_LOGS, WATERMARKS] {
+                context.visit_logs(scope, table, async |file_key| self.note_outdated_fallbacks(scope, file_key)).await;
+            }
+            horizon.update_state(scope, |state| (state.synced, state.complete) = (checkpoint, state.next_complete));
+            if context.is_server() {
+                context.collect_past_parts(scope, horizon.get_state(scope).crossed.0).await;
+                context.consensus.recovery.collection_clock.observe_roster().await;
+            } else {
+                // A server does that by itself. A laptop would lose the held entries at a later horizon.
+                context.visit_logs(scope, HELD_LOGS, async |file_key| self.publish_head(file_key).await).await;
             }
         }
     }
@@ -186,33 +219,37 @@ impl MetadataReader {
             || self.list_held_entries(file_key).iter().any(|entry| entry.version < version)
     }
 
-    fn note_outdated_fallbacks(&self, file_key: FileKey) {
+    fn note_outdated_fallbacks(&self, scope: Scope, file_key: FileKey) {
         let head = self.context.heads.get_head(LogId::File(file_key));
         // An intent may have committed before the checkpoint.
         let entry =
             head.as_ref().and_then(|head| head.get_intent().map(|intent| &intent.entry).or(head.entry.as_ref()));
         let part_version = entry.map_or(0, Entry::get_last_part_version);
         if self.has_fallback_below(file_key, part_version) {
-            let key = [&self.context.horizon.state.lock().complete.to_be_bytes()[..], &file_key.to_bytes()].concat();
+            let key =
+                [&self.context.horizon.get_state(scope).complete.to_be_bytes()[..], &file_key.to_bytes()].concat();
             self.context.environment.database.put_value(OUTDATED_FALLBACKS, key, &(file_key, part_version));
         }
     }
 
-    async fn cross_horizons(self: Arc<Self>) {
-        let (context, Horizon { state, changes, .. }) = (&self.context, &self.context.horizon);
+    async fn cross_horizons(self: Arc<Self>, scope: Scope) {
+        let (context, get_state) = (&self.context, || self.context.horizon.get_state(scope));
         loop {
-            let crossed = state.lock().crossed.0;
-            let checkpoints = context.wait_for_checkpoints(|checkpoints| checkpoints.get_horizon() > crossed).await;
+            let crossed = get_state().crossed.0;
+            let checkpoints =
+                context.wait_for_checkpoints(scope, |checkpoints| checkpoints.get_horizon() > crossed).await;
             let (horizon, seal) = (checkpoints.get_horizon(), checkpoints.get_seal());
-            wait_until(changes, || (state.lock().synced >= seal).then_some(())).await;
+            wait_until(&context.horizon.changes, || (get_state().synced >= seal).then_some(())).await;
             let database = &context.environment.database;
             let rows = database.iterate_prefix::<(FileKey, Version)>(OUTDATED_FALLBACKS, Vec::new());
             for (key, (file_key, version)) in rows.take_while(|(key, _)| key[..] < horizon.to_be_bytes()[..]) {
-                self.drop_fallbacks_below(file_key, version);
-                database.delete_value(OUTDATED_FALLBACKS, key);
+                if context.get_scope(file_key.directory) == scope {
+                    self.drop_fallbacks_below(file_key, version);
+                    database.delete_value(OUTDATED_FALLBACKS, key);
+                }
                 tokio::task::consume_budget().await;
             }
-            context.horizon.update_state(|state| state.crossed = (horizon, seal));
+            context.horizon.update_state(scope, |state| state.crossed = (horizon, seal));
         }
     }
 

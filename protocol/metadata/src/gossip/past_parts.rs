@@ -12,6 +12,7 @@ use meshdrive_core::environment::{Table, WriteBatch};
 use meshdrive_core::epoch::EpochId;
 use meshdrive_core::ids::{FileKey, RosterVersion, Version};
 use meshdrive_core::record::LogId;
+use meshdrive_core::volumes::Scope;
 
 use crate::gossip::context::Context;
 use crate::gossip::messages::{ClosureReply, Dependency, PartRange};
@@ -103,28 +104,25 @@ impl Context {
         database.write(batch);
     }
 
-    /// Deletes the parts that this server has stored since before `horizon`, which it has crossed, and stamps the others.
-    pub async fn collect_past_parts(&self, horizon: RosterVersion) {
+    /// Deletes the parts of `scope` that this server has stored since before `horizon`, which it has crossed, and stamps the others.
+    pub async fn collect_past_parts(&self, scope: Scope, horizon: RosterVersion) {
         let (database, clock) = (&self.environment.database, &self.consensus.recovery.collection_clock);
-        let (due_time, mut file_keys) = (clock.find_due_time(horizon), self.list_table_keys(PAST_PARTS, None));
-        while let Some(&last_key) = file_keys.last() {
-            for file_key in file_keys {
-                let mut stamps: Stamps = database.get_value(PART_STAMPS, &file_key.to_bytes()).unwrap_or_default();
-                let parts = database.iterate_prefix::<Entry>(PAST_PARTS, file_key.to_bytes().into());
-                let (due_version, last_version) =
-                    (stamps.take_due_value(due_time), parts.last().map_or(0, |(_, part)| part.version));
-                if due_version > 0 {
-                    self.delete_past_parts(file_key, due_version);
-                }
-                stamps.add_value(last_version, clock.get_uptime());
-                match due_version < last_version {
-                    true => database.put_value(PART_STAMPS, file_key.to_bytes(), &stamps),
-                    false => database.delete_value(PART_STAMPS, file_key.to_bytes()),
-                }
-                tokio::task::consume_budget().await;
+        let due_time = clock.find_due_time(horizon);
+        let collect_log = async |file_key: FileKey| {
+            let mut stamps: Stamps = database.get_value(PART_STAMPS, &file_key.to_bytes()).unwrap_or_default();
+            let parts = database.iterate_prefix::<Entry>(PAST_PARTS, file_key.to_bytes().into());
+            let (due_version, last_version) =
+                (stamps.take_due_value(due_time), parts.last().map_or(0, |(_, part)| part.version));
+            if due_version > 0 {
+                self.delete_past_parts(file_key, due_version);
             }
-            file_keys = self.list_table_keys(PAST_PARTS, Some(last_key));
-        }
+            stamps.add_value(last_version, clock.get_uptime());
+            match due_version < last_version {
+                true => database.put_value(PART_STAMPS, file_key.to_bytes(), &stamps),
+                false => database.delete_value(PART_STAMPS, file_key.to_bytes()),
+            }
+        };
+        self.visit_logs(scope, PAST_PARTS, &collect_log).await;
     }
 
     /// Returns the rest of `range` from its newest part that is neither stored here nor lost.
@@ -188,7 +186,13 @@ impl Context {
         let Ok(PastEntries { entries, collected_version }) = read.await else { return };
         entries.iter().for_each(|entry| self.store_past_part(range.file_key, entry));
         if collected_version > 0 && entries.is_empty() {
-            if !self.wait_for_crossing(self.environment.get_remaining_time(deadline)).await {
+            if !self
+                .wait_for_crossing(
+                    self.get_scope(range.file_key.directory),
+                    self.environment.get_remaining_time(deadline),
+                )
+                .await
+            {
                 return;
             }
             self.delete_past_parts(range.file_key, collected_version.min(range.last_version));

@@ -66,8 +66,8 @@ pub(crate) trait HeadSource: Send + Sync {
     /// Waits until the feed has the watched changes that lead to the local heads of `scope`. Returns `false` at `deadline`.
     async fn flush_feed(&self, scope: Scope, deadline: MonotonicTime) -> bool;
 
-    /// Returns when every stored head of the hash shards includes what was certified before the roster record `checkpoint`.
-    async fn sync_stored_heads(&self, checkpoint: RosterVersion);
+    /// Returns when every stored head of `scope` includes what was certified before the roster record `checkpoint`.
+    async fn sync_stored_heads(&self, scope: Scope, checkpoint: RosterVersion);
 
     /// Returns the shards of `scope` that keep this peer from having caught up on it.
     fn list_unsynced_shards(&self, scope: Scope) -> Vec<ShardId>;

@@ -77,6 +77,11 @@ impl Namespace {
 
     /// Records that the undone `version` has been saved again.
     pub async fn commit_marker(&self, version: VersionRef, timeout: Duration) -> DriveResult<()> {
+        let volume_id = version.file_id.get_directory().get_volume_id();
+        if volume_id.is_some_and(|id| self.roster.get_roster().get_volume(id).is_none()) {
+            // The restore has undone the volume too, so the log cannot get a record.
+            return Ok(());
+        }
         let result = self.consensus.proposer.commit_with(build_marker_request(version, timeout), |_| Ok(Draft::Noop));
         result.await.map(drop).map_err(|error| self.convert_commit_error(error))
     }

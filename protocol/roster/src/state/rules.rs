@@ -131,7 +131,11 @@ pub(crate) fn check_change(
                 check_boot_ids(acceptor_set)
             })
         }
-        RosterChange::Checkpoint(_) => check_shard_changes::<()>(roster, writer, &[], |_, _, _| Ok(())),
+        RosterChange::Checkpoint(scopes) => {
+            let are_known = scopes.iter().all(|&scope| roster.iterate_scope_shards(scope).next().is_some());
+            require!(are_known, Invalid, "a checkpoint names a home that does not exist");
+            check_shard_changes::<()>(roster, writer, &[], |_, _, _| Ok(()))
+        }
         RosterChange::BeginEpoch(plan) => {
             check_shard_changes(roster, writer, &plan.shards, |_, _, _| Ok(()))?;
             check_epoch_plan(roster, plan)

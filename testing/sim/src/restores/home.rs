@@ -25,7 +25,7 @@ const CREATION_DURATION: Duration = Duration::from_secs(5);
 
 /// Returns a plan whose home has 3 to 5 servers and a laptop.
 pub fn generate_home_plan(world: &World) -> Plan {
-    let plan = super::generate_plan(world, false);
+    let plan = super::generate_plan(world, world.generate_bool(0.15));
     let topology = Topology {
         server_count: MIN_SERVER_COUNT + SITE_COUNT * world.generate_choice(&[0, 1, 1, 1, 2]),
         laptop_count: SITE_COUNT,

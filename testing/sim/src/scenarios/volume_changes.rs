@@ -4,6 +4,7 @@ use meshdrive_core::interface::{Drive, NewVolume, ReadOptions};
 use meshdrive_core::volumes::Volume;
 
 use super::*;
+use crate::profile::RECORD_PROFILES;
 use crate::resaves::read_file;
 
 /// Each of the 3 sites has 4.
@@ -19,10 +20,13 @@ struct Fixture {
 
 impl Fixture {
     fn start(repair_delay_seconds: u64) -> Self {
-        let simulation = Simulation::new(1);
         let topology = Topology { repair_delay_seconds, cache_sizes: &[1 << 30], ..build_topology(SERVER_COUNT, 2) };
-        let (cluster, history) = Cluster::start_for_restores(simulation.get_world(), build_plan(topology));
-        history.history.lock().restore_count = 1;
+        Self::start_plan(build_plan(topology))
+    }
+
+    fn start_plan(plan: Plan) -> Self {
+        let simulation = Simulation::new(1);
+        let (cluster, _) = Cluster::start_for_restores(simulation.get_world(), plan);
         simulation.run_for(DEFAULT_TIMEOUT);
         Self { cluster, simulation }
     }
@@ -55,6 +59,13 @@ impl Fixture {
         let roster = self.cluster.find_newest_roster();
         let [set] = roster.shards.last().unwrap().get_active_sets() else { panic!("a handover is open") };
         set.acceptors.iter().map(|acceptor| acceptor.0).collect()
+    }
+
+    /// Cuts site 2 off, together with `visitors`.
+    fn cut_off_home(&self, visitors: &[PeerId]) {
+        let (home_side, other_side): (Vec<_>, Vec<_>) =
+            (0..=SERVER_COUNT).map(PeerId).partition(|peer| peer.0 % 3 == 2 || visitors.contains(peer));
+        self.simulation.partition_network(&home_side, &other_side);
     }
 
     fn set_draining(&self, server: u32, is_draining: bool) {
@@ -116,9 +127,7 @@ fn save_that_races_the_deletion_brings_the_volume_back() {
     let options = WriteOptions { base_etag: Some(fixture.save_file("camp/old").etag), ..WriteOptions::default() };
     fixture.simulation.block_on(admin.delete_file(&parse_path("camp/old"), options)).unwrap();
     // The home is cut off with the writer, so neither learns of the deletion.
-    let (home_side, other_side): (Vec<_>, Vec<_>) =
-        (0..=SERVER_COUNT).map(PeerId).partition(|&peer| peer.0 % 3 == 2 || peer == WRITER);
-    fixture.simulation.partition_network(&home_side, &other_side);
+    fixture.cut_off_home(&[WRITER]);
     fixture.simulation.block_on(delete_volume()).unwrap();
     assert!(is_deleted());
     fixture.save_file("camp/a");
@@ -127,25 +136,73 @@ fn save_that_races_the_deletion_brings_the_volume_back() {
     assert!(!is_deleted() && fixture.has_file(SERVER, "camp/a"));
 }
 
+/// Restores all servers to a time before the volume `camp` and its file. Returns the row that the volume had.
+///
+/// With `keeps_row`, one server still has the newest `roster` file.
+fn restore_before_creation(fixture: &Fixture, site: Option<usize>, keeps_row: bool) -> Volume {
+    let (cluster, servers) = (&fixture.cluster, (0..SERVER_COUNT).map(PeerId));
+    let backups = Vec::from_iter(servers.clone().map(|server| (server, cluster.create_backup(server))));
+    let volume = fixture.add_row("camp", site);
+    fixture.save_file("camp/north/a");
+    fixture.simulation.run_for(DEFAULT_TIMEOUT);
+    let writer = cluster.get_services(WRITER).unwrap();
+    let genesis = writer.roster.export_genesis(writer.roster.get_roster().version).unwrap();
+    drop(writer);
+    cluster.stop_peer(WRITER, World::stop_peer);
+    for (server, backup) in backups {
+        cluster.restore_backup(server, Some(backup), true);
+    }
+    if keeps_row {
+        cluster.provision_peer(SERVER, Arc::new(genesis));
+    }
+    servers.for_each(|server| cluster.start_peer(server));
+    fixture.simulation.run_for(SETTLEMENT_DURATION);
+    cluster.start_peer(WRITER);
+    fixture.simulation.run_for(SETTLEMENT_DURATION * 2);
+    let undone_saves = fixture.simulation.block_on(cluster.get_services(WRITER).unwrap().resaver.list_saves());
+    assert!(undone_saves.is_empty() && fixture.has_file(SERVER, "camp/north/a"), "{site:?}: {undone_saves:?}");
+    volume
+}
+
+#[test]
+fn home_whose_servers_are_restored_to_a_time_before_it_goes_on() {
+    let fixture = Fixture::start(3600);
+    let volume = restore_before_creation(&fixture, Some(2), true);
+    assert_eq!(fixture.save_file("camp/b").file_id.0.directory.get_volume_id(), Some(volume.id));
+}
+
 #[test]
 fn files_of_a_volume_that_a_restore_has_undone_are_saved_again_outside_its_successor() {
     for site in [Some(2), None] {
         let fixture = Fixture::start(3600);
-        let (cluster, servers) = (&fixture.cluster, (0..SERVER_COUNT).map(PeerId));
-        let backups = Vec::from_iter(servers.clone().map(|server| (server, cluster.create_backup(server))));
-        let undone_volume = fixture.add_row("camp", site);
-        fixture.save_file("camp/north/a");
-        fixture.simulation.run_for(DEFAULT_TIMEOUT);
-        backups.into_iter().for_each(|(server, backup)| cluster.restore_backup(server, Some(backup), true));
-        servers.for_each(|server| cluster.start_peer(server));
-        fixture.simulation.run_for(SETTLEMENT_DURATION * 2);
-        assert!(fixture.has_file(SERVER, "camp/north/a"));
-
+        let undone_volume = restore_before_creation(&fixture, site, false);
         assert_eq!(fixture.add_row("depot", Some(2)).id, undone_volume.id);
         fixture.save_file("depot/b");
-        let writer = cluster.get_services(WRITER).unwrap();
+        let writer = fixture.cluster.get_services(WRITER).unwrap();
         let (path, options) = (parse_path("depot"), ReadOptions::default());
         let page = fixture.simulation.block_on(writer.list_directory(&path, Default::default(), options)).unwrap();
         assert_eq!(Vec::from_iter(page.entries.iter().map(|entry| &entry.name[..])), ["b"]);
     }
+}
+
+#[test]
+fn each_scope_collects_records_whether_or_not_a_home_is_cut_off() {
+    let topology = Topology { retention_seconds: 2, ..build_topology(SERVER_COUNT, 2) };
+    let fixture = Fixture::start_plan(Plan { profile: RECORD_PROFILES[0], ..build_plan(topology) });
+    fixture.add_row("camp", Some(2));
+    let admin = fixture.cluster.get_services(SERVER).unwrap();
+    let is_collected = |file_key| {
+        let read = admin.consensus.reader.read_past_entries(file_key, 1..=1, DEFAULT_TIMEOUT);
+        fixture.simulation.block_on(read).unwrap().collected_version > 0
+    };
+    let [_, _, home_key] = [(); 3].map(|()| fixture.save_file("camp/a").file_id.0);
+    fixture.cut_off_home(&[]);
+    let [_, _, other_key] = [(); 3].map(|()| fixture.save_file("a").file_id.0);
+    fixture.simulation.run_for(SETTLEMENT_DURATION);
+    assert!(is_collected(other_key));
+    fixture.simulation.heal_network();
+    fixture.simulation.run_for(DEFAULT_TIMEOUT);
+    fixture.save_file("camp/a");
+    fixture.simulation.run_for(SETTLEMENT_DURATION);
+    assert!(is_collected(home_key));
 }

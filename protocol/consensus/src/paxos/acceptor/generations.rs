@@ -7,7 +7,7 @@ use meshdrive_core::certificate::{Incarnation, IncarnationVector};
 use meshdrive_core::content::REPLICA_COUNT;
 use meshdrive_core::environment::{Database, Environment, MonotonicTime, Table, WriteBatch};
 use meshdrive_core::epoch::EpochId;
-use meshdrive_core::ids::{Generation, ShardId};
+use meshdrive_core::ids::{Generation, RosterVersion, ShardId};
 use meshdrive_core::roster::{AcceptorSet, Roster, RosterPosition};
 use serde::{Deserialize, Serialize};
 
@@ -21,6 +21,8 @@ const RESERVATIONS: Table = Table(36);
 /// Has a row for each shard of which this disk has had the state as an acceptor. The row with the empty key counts the
 /// discarded roster branches that this module's tables and the votes reflect.
 const KNOWN_SHARDS: Table = Table(38);
+/// Has one row: the version of the roster with which this disk was first used.
+const FIRST_ROSTER_VERSION: Table = Table(217);
 
 #[derive(Serialize, Deserialize)]
 struct StoredState {
@@ -72,6 +74,14 @@ pub struct Generations {
 
 fn encode_key(shard: ShardId, generation: Generation) -> Vec<u8> {
     [&shard.0.to_be_bytes()[..], &generation.to_be_bytes()].concat()
+}
+
+/// Returns the version of the roster with which `database` was first used. At that start, it stores that of `roster`.
+pub fn load_first_roster_version(database: &(dyn Database + 'static), roster: &Roster) -> RosterVersion {
+    database.get_value(FIRST_ROSTER_VERSION, &[]).unwrap_or_else(|| {
+        database.put_value(FIRST_ROSTER_VERSION, [], &roster.version);
+        roster.version
+    })
 }
 
 /// Returns how many discarded roster branches the stored state reflects.

@@ -24,7 +24,7 @@ use meshdrive_core::certificate::{CertifiedRecord, IncarnationVector};
 use meshdrive_core::content::ContentHolder;
 use meshdrive_core::disk_mutex::DiskMutex;
 use meshdrive_core::environment::{Environment, MonotonicTime, WriteBatch};
-use meshdrive_core::ids::{Generation, PeerId, ShardId};
+use meshdrive_core::ids::{Generation, PeerId, RosterVersion, ShardId};
 use meshdrive_core::record::LogId;
 use meshdrive_core::roster::Roster;
 use meshdrive_core::signing::BatchSigner;
@@ -66,6 +66,7 @@ pub struct Acceptor {
     metrics: Metrics,
     /// Every shard of the drive, whether or not this peer is one of its acceptors.
     shards: ShardTable<AcceptorShard>,
+    first_roster_version: RosterVersion,
     pub promise_bounds: PromiseBounds,
     pub lease_timers: LeaseTimers,
     pub link_syncs: LinkSyncs,
@@ -131,6 +132,7 @@ impl Acceptor {
         let shards = ShardTable::new(roster.clone(), create_shard);
         let lease_timers = LeaseTimers::default();
         let acceptor = Arc::new(Self {
+            first_roster_version: generations::load_first_roster_version(&*environment.database, &roster.get_roster()),
             link_syncs: LinkSyncs::new(&roster.get_roster()),
             environment,
             roster,

@@ -40,6 +40,8 @@ pub struct StateReport {
     pub state_epoch: Option<EpochId>,
     /// Whether the disk has had the whole state of the shard at some time, unlike one that was wiped.
     pub has_state: bool,
+    /// Whether the disk is older than the shard, which is a home's. Its lack of state is then no sign that it was wiped.
+    pub predates_shard: bool,
     /// Whether a record that may have been decided before the newest epoch is not a head here yet.
     pub has_inherited_votes: bool,
     /// The active generations of which the server is an acceptor.

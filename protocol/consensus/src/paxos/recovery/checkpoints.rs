@@ -1,11 +1,14 @@
 //! Decides the checkpoints, and after each one collects this server's old records. docs/design/collection.md has the rules.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::{join, join_all};
 use meshdrive_core::checkpoints::HORIZON_DISTANCE;
 use meshdrive_core::ids::{RosterVersion, ShardId};
 use meshdrive_core::record::LogId;
+use meshdrive_core::roster::{Roster, Shard};
 use meshdrive_core::volumes::Scope;
 use meshdrive_roster::RosterChange;
 
@@ -16,7 +19,10 @@ use crate::paxos::collection_clock::Uptime;
 use crate::paxos::messages::Rejection;
 use crate::paxos::{BuildContext, CommitError, ConsensusError, Draft};
 
+/// Every checkpoint's record has this scope, and the homes that its writer could seal too.
 const SCOPE: Scope = Scope::HashShards;
+/// A home that takes longer to seal is left to the next checkpoint.
+const HOME_TIMEOUT: Duration = Duration::from_secs(30);
 /// Each acceptor of the roster leaves each one before it this fraction of the interval to decide a checkpoint.
 const STAGGER_DIVISOR: u32 = 8;
 /// The least of that time.
@@ -59,27 +65,44 @@ impl Recovery {
         }
     }
 
-    /// Settles the intents of all transactions that had committed before `checkpoint`, and commits its successor.
+    /// Seals `checkpoint` in each scope that has a quorum, and commits its successor.
     async fn seal_checkpoint(&self, checkpoint: RosterVersion) -> Result<(), ConsensusError> {
         let roster = self.roster.get_roster();
-        let shards = Vec::from_iter(roster.iterate_scope_shards(SCOPE));
-        if self.sync_shards(&shards, STEP_TIMEOUT).await.len() < shards.len() {
-            return Err(ConsensusError::Unavailable("a shard has no quorum".to_owned()));
-        }
-        for shard in shards {
-            self.settle_decided_intents(shard).await?;
-        }
+        let seal_home = async |(shard, row): (ShardId, &Shard)| {
+            row.get_acceptor_set().has_quorum(|server| !self.is_suspect(server)).then_some(())?;
+            let seal = self.seal_scope(&roster, Scope::Home(shard));
+            self.environment.run_with_timeout(HOME_TIMEOUT, seal).await.ok()?.ok().map(|()| shard)
+        };
+        let homes = Vec::from_iter(roster.iterate_file_shards().skip(roster.count_hash_shards()).map(seal_home));
+        let (result, sealed_homes) = join(self.seal_scope(&roster, SCOPE), join_all(homes)).await;
+        result?;
         let build_draft = |context: &BuildContext| {
             let is_next = context.roster.get_checkpoints(SCOPE).get_last() == checkpoint;
             // A new epoch may have brought intents back from a backup.
-            (is_next && context.roster.attesters.epoch_version == roster.attesters.epoch_version)
-                .then(|| Draft::Control(RosterChange::Checkpoint(SCOPE).encode()))
+            let has_same_epoch =
+                |shard| context.roster.epochs.get_newest_id(shard) == roster.epochs.get_newest_id(shard);
+            let homes = sealed_homes.iter().flatten().copied().filter(|&shard| has_same_epoch(shard));
+            let scopes = BTreeSet::from_iter(homes.map(Scope::Home).chain([SCOPE]));
+            (is_next && roster.iterate_scope_shards(SCOPE).all(has_same_epoch))
+                .then(|| Draft::Control(RosterChange::Checkpoint(scopes).encode()))
                 .ok_or(())
         };
         match self.proposer.commit_with(self.proposer.build_control_request(LogId::Roster), build_draft).await {
             Ok(_) | Err(CommitError::Refused(())) => Ok(()),
             Err(CommitError::Consensus(error)) => Err(error),
         }
+    }
+
+    /// Settles the intents of all transactions of `scope` that had committed before `roster`.
+    async fn seal_scope(&self, roster: &Roster, scope: Scope) -> Result<(), ConsensusError> {
+        let shards = Vec::from_iter(roster.iterate_scope_shards(scope));
+        if self.sync_shards(&shards, STEP_TIMEOUT).await.len() < shards.len() {
+            return Err(ConsensusError::Unavailable("a shard has no quorum".to_owned()));
+        }
+        for shard in shards {
+            self.settle_decided_intents(shard).await?;
+        }
+        Ok(())
     }
 
     /// Fills the slot after each head of `shard` that is an intent whose primary slot is decided.
@@ -102,12 +125,17 @@ impl Recovery {
     pub(super) async fn collect_records(self: Arc<Self>) {
         let (mut roster, mut visited_checkpoint) = (self.roster.get_roster(), self.get_last_checkpoint());
         loop {
-            let checkpoints = roster.get_checkpoints(SCOPE);
-            if checkpoints.get_last() != std::mem::replace(&mut visited_checkpoint, checkpoints.get_last()) {
-                let due_time = self.collection_clock.find_due_time(checkpoints.get_horizon());
-                for shard in roster.iterate_scope_shards(SCOPE) {
-                    if let Err(cause) = self.collect_shard_records(shard, due_time).await {
-                        tracing::debug!(%shard, %cause, "the shard's records are left to the next checkpoint");
+            let previous_checkpoint =
+                std::mem::replace(&mut visited_checkpoint, roster.get_checkpoints(SCOPE).get_last());
+            if visited_checkpoint != previous_checkpoint {
+                for scope in
+                    roster.iterate_scopes().filter(|&it| roster.get_checkpoints(it).get_last() > previous_checkpoint)
+                {
+                    let due_time = self.collection_clock.find_due_time(roster.get_checkpoints(scope).get_horizon());
+                    for shard in roster.iterate_scope_shards(scope) {
+                        if let Err(cause) = self.collect_shard_records(shard, due_time).await {
+                            tracing::debug!(%shard, %cause, "the shard's records are left to the next checkpoint");
+                        }
                     }
                 }
                 self.collection_clock.observe_roster().await;

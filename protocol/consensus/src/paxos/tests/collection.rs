@@ -55,7 +55,7 @@ fn checkpoints_in_quick_succession_collect_nothing() {
     let cluster = launch_cluster(5);
     append_versions(&cluster, 1..=2);
     for _ in 0..HORIZON_DISTANCE * 3 {
-        cluster.change_roster(&RosterChange::Checkpoint(Scope::HashShards));
+        cluster.change_roster(&RosterChange::Checkpoint([Scope::HashShards].into()));
         cluster.run_for(ROUND_TRIP * 10);
     }
     assert!(cluster.servers.iter().all(|&server| has_first_record(&cluster, server)));

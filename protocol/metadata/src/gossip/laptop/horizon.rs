@@ -17,22 +17,22 @@ const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(100), Duration
 const PAGE_TIMEOUT: Duration = Duration::from_secs(60);
 
 impl LaptopSource {
-    /// Brings every stored head, and every stored absence, of the hash shards up to a quorum sync that began after `checkpoint`.
-    pub(super) async fn confirm_since(&self, checkpoint: RosterVersion) {
-        let (scope, mut after) = ((&*self.context.roster.get_roster(), Scope::HashShards), None);
-        while let Some(directory) = self.marks.list_directories(scope, after, 1).pop() {
+    /// Brings every stored head, and every stored absence, of `scope` up to a quorum sync that began after `checkpoint`.
+    pub(super) async fn confirm_since(&self, scope: Scope, checkpoint: RosterVersion) {
+        let (filter, mut after) = ((&*self.context.roster.get_roster(), scope), None);
+        while let Some(directory) = self.marks.list_directories(filter, after, 1).pop() {
             self.confirm_pages(directory, checkpoint).await;
             after = Some(directory);
         }
         // A head has no mark if a transaction or a commit has brought it, and a mark has no head if the file is absent.
-        let mut file_keys = self.marks.list_files(scope, None, MAX_LOOKUP_LENGTH);
+        let mut file_keys = self.marks.list_files(filter, None, MAX_LOOKUP_LENGTH);
         while let Some(&last_key) = file_keys.last() {
             file_keys.retain(|&file_key| self.context.heads.get_slot(LogId::File(file_key)) == 0);
             self.confirm_files(&file_keys, checkpoint).await;
-            file_keys = self.marks.list_files(scope, Some(last_key), MAX_LOOKUP_LENGTH);
+            file_keys = self.marks.list_files(filter, Some(last_key), MAX_LOOKUP_LENGTH);
         }
         let mut file_keys = Vec::new();
-        for shard in self.context.list_scope_shards(Scope::HashShards) {
+        for shard in self.context.list_scope_shards(scope) {
             let mut heads = self.context.heads.list_shard(shard, None, MAX_LOOKUP_LENGTH);
             while let Some(last_log) = heads.last().map(|head| head.log) {
                 file_keys.extend(heads.iter().filter_map(|head| head.get_file_key()));

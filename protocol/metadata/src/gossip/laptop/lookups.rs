@@ -173,10 +173,9 @@ impl LookupClient {
         release_callers();
     }
 
-    /// Returns whether a server that has last synced after `checkpoint` may supply heads of `directory`. A home collects no
-    /// records.
+    /// Returns whether a server that has last synced after `checkpoint` may supply heads of `directory`.
     fn admit_server(&self, directory: DirectoryId, checkpoint: RosterVersion) -> bool {
-        self.context.get_scope(directory) != Scope::HashShards || self.context.horizon.admit_server(checkpoint)
+        self.context.horizon.admit_server(self.context.get_scope(directory), checkpoint)
     }
 
     /// Returns whether `reply` is valid and makes every requested file current.
@@ -200,6 +199,8 @@ impl LookupClient {
     }
 
     /// Returns whether a server that has synced after `checkpoint` has confirmed the heads of all `file_keys`.
+    ///
+    /// There is at least one, and all are in one scope.
     pub async fn confirm_files(&self, file_keys: &[FileKey], checkpoint: RosterVersion, timeout: Duration) -> bool {
         let Context { environment, heads, hedger, .. } = &*self.context;
         let known_slots = file_keys.iter().map(|&file_key| (file_key, heads.get_slot(LogId::File(file_key)))).collect();
@@ -208,7 +209,8 @@ impl LookupClient {
             HedgeTiming { service_time: timeout / 16, timeout },
         );
         let is_synced = |answer: &(_, _, RosterVersion)| answer.2 >= checkpoint;
-        match hedger.call_any(self.list_nearest_servers(Scope::HashShards), &request, timing, is_synced).await {
+        let servers = self.list_nearest_servers(self.context.get_scope(file_keys[0].directory));
+        match hedger.call_any(servers, &request, timing, is_synced).await {
             Some((server, answer)) if is_synced(&answer) => self.store_reply(server, &request, &answer).await,
             _ => false,
         }
@@ -258,8 +260,8 @@ impl LookupClient {
             let Context { environment, roster, .. } = &*self.context;
             let has_roster =
                 roster.fetch_position(position, server, environment.get_remaining_time(deadline)).await.is_ok();
-            let crossing = self.context.wait_for_crossing(environment.get_remaining_time(deadline));
-            if !has_roster || scope == Scope::HashShards && !crossing.await {
+            let crossing = self.context.wait_for_crossing(scope, environment.get_remaining_time(deadline));
+            if !has_roster || !crossing.await {
                 return 0;
             }
         }

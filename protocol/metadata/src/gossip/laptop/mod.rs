@@ -293,8 +293,8 @@ impl HeadSource for LaptopSource {
         self.context.wait_for_condition(&self.poller.session_changes, deadline, is_flushed).await
     }
 
-    async fn sync_stored_heads(&self, checkpoint: RosterVersion) {
-        self.confirm_since(checkpoint).await;
+    async fn sync_stored_heads(&self, scope: Scope, checkpoint: RosterVersion) {
+        self.confirm_since(scope, checkpoint).await;
     }
 
     fn list_unsynced_shards(&self, scope: Scope) -> Vec<ShardId> {

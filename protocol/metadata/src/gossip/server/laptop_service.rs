@@ -135,8 +135,10 @@ impl LaptopService {
     ) -> (FilesReply, Voucher, RosterVersion) {
         let file_keys =
             Vec::from_iter(request.known_slots.iter().take(MAX_LOOKUP_LENGTH).map(|&(file_key, _)| file_key));
+        // A laptop asks for files of one scope.
+        let scope = file_keys.first().map_or(Scope::HashShards, |file_key| self.context.get_scope(file_key.directory));
         self.hints.refresh_files(file_keys.into_iter()).await;
-        let checkpoint = self.context.horizon.get_synced_checkpoint();
+        let checkpoint = self.context.horizon.get_synced_checkpoint(scope);
         let (reply, voucher) = self.context.heads.vouch_for(|| self.read_files(laptop, request));
         (reply, voucher, checkpoint)
     }
@@ -194,7 +196,8 @@ impl LaptopService {
         } else {
             Coverage::Unknown
         };
-        let checkpoint = self.context.horizon.get_synced_checkpoint();
+        let checkpoint =
+            self.context.horizon.get_synced_checkpoint(self.context.get_scope(request.query.get_directory()));
         let (reply, voucher) = heads.vouch_for(|| match request.query {
             HeadQuery::Page { .. } if !heads.is_current(shards[0]) => {
                 QueryReply { coverage: Coverage::Unknown, heads: Vec::new(), end: None }

@@ -146,9 +146,9 @@ impl HeadSource for ServerSource {
         true
     }
 
-    async fn sync_stored_heads(&self, _: RosterVersion) {
-        let round = self.sync.request_round(Some(Scope::HashShards));
-        let is_synced = || self.sync.list_unsynced_shards(Scope::HashShards, round).is_empty().then_some(());
+    async fn sync_stored_heads(&self, scope: Scope, _: RosterVersion) {
+        let round = self.sync.request_round(Some(scope));
+        let is_synced = || self.sync.list_unsynced_shards(scope, round).is_empty().then_some(());
         wait_until(&self.sync.progress, is_synced).await;
     }
 

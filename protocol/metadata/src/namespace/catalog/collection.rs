@@ -44,6 +44,7 @@ impl Catalog {
 
     async fn collect_log(&self, file_key: FileKey, first_rows: &[VersionRow]) -> DriveResult<()> {
         let [oldest, successor] = first_rows else { return Ok(()) };
+        self.namespace.check_reachable(file_key)?;
         // The clocks only save a request.
         let age_ns = self.namespace.environment.runtime.get_wall_time_ns().saturating_sub(successor.saved_ns);
         if Duration::from_nanos(age_ns.unsigned_abs()).as_secs() < self.namespace.roster.get_roster().retention_seconds

@@ -68,7 +68,7 @@ impl Survey<'_> {
             self.reports.iter().partition(|(server, _)| acceptors.contains(server));
         let is_covered = (row.complete_generation..=row.get_generation()).all(|generation| self.covers(generation));
         // A shard whose acceptors have all lost their disks must not start again as empty.
-        let has_state = participants.iter().any(|(_, report)| has_state(report));
+        let has_state = participants.iter().any(|(_, report)| has_state(report) || report.predates_shard);
         (is_covered && has_state && self.is_stalled()).then_some(())?;
         // A server that was not restored hands back the saves that the acceptors have lost.
         let is_superseded = |report: &StateReport| {
