@@ -136,6 +136,14 @@ impl EpochTable {
         epoch.map_or(EpochId::INITIAL, |epoch| epoch.id)
     }
 
+    /// Returns whether `id` has every record of `shard` for whose roster version [`Self::find_id_at`] returns it.
+    ///
+    /// A roster version does not show whether a record was built in a local epoch that followed.
+    pub fn is_identified_by_roster(&self, shard: ShardId, id: EpochId) -> bool {
+        let mut local_epochs = self.list_epochs(shard).iter().filter(|epoch| epoch.id.is_local());
+        local_epochs.all(|epoch| self.find_id_at(shard, epoch.roster_version) != id)
+    }
+
     /// Returns how many epochs of `shard` precede the one with `id`, or `None` if that belongs to another branch.
     pub fn find_depth(&self, shard: ShardId, id: EpochId) -> Option<usize> {
         let index = self.list_epochs(shard).iter().position(|epoch| epoch.id == id);

@@ -61,6 +61,8 @@ pub fn generate_plan(world: &World, collects_records: bool) -> Plan {
 pub async fn run_phases(cluster: &Arc<Cluster>, history: &Arc<HistoryChecker>) -> CheckResult {
     if !home::list_home_peers(&cluster.plan).is_empty() {
         home::create_home(cluster).await?;
+        // Next to a local epoch, a collected version counts as undone also without a restore.
+        history.history.lock().restore_count += u32::from(cluster.plan.profile.collects_records);
     }
     join(clients::run_clients(cluster, history), faults::inject_faults(cluster, history)).await;
     clients::verify_convergence(cluster, history).await?;

@@ -143,12 +143,14 @@ fn restore_before_creation(fixture: &Fixture, site: Option<usize>, keeps_row: bo
     let (cluster, servers) = (&fixture.cluster, (0..SERVER_COUNT).map(PeerId));
     let backups = Vec::from_iter(servers.clone().map(|server| (server, cluster.create_backup(server))));
     let volume = fixture.add_row("camp", site);
+    let writer = cluster.get_services(WRITER).unwrap();
+    // The restart that leaves a roster branch loses the simulated cache.
+    fixture.simulation.block_on(writer.add_pin(&DrivePath::ROOT)).unwrap();
     fixture.save_file("camp/north/a");
     fixture.simulation.run_for(DEFAULT_TIMEOUT);
-    let writer = cluster.get_services(WRITER).unwrap();
     let genesis = writer.roster.export_genesis(writer.roster.get_roster().version).unwrap();
     drop(writer);
-    cluster.stop_peer(WRITER, World::stop_peer);
+    fixture.simulation.isolate_peer(WRITER);
     for (server, backup) in backups {
         cluster.restore_backup(server, Some(backup), true);
     }
@@ -157,7 +159,7 @@ fn restore_before_creation(fixture: &Fixture, site: Option<usize>, keeps_row: bo
     }
     servers.for_each(|server| cluster.start_peer(server));
     fixture.simulation.run_for(SETTLEMENT_DURATION);
-    cluster.start_peer(WRITER);
+    fixture.simulation.heal_network();
     fixture.simulation.run_for(SETTLEMENT_DURATION * 2);
     let undone_saves = fixture.simulation.block_on(cluster.get_services(WRITER).unwrap().resaver.list_saves());
     assert!(undone_saves.is_empty() && fixture.has_file(SERVER, "camp/north/a"), "{site:?}: {undone_saves:?}");

@@ -115,11 +115,9 @@ impl Acceptor {
         let (log, slot) = (LogId::File(query.file_key), query.slot);
         let has_vote = shard.state.votes.get_vote((log, slot)).is_some();
         // The history may have a gap there. The records that an epoch has built are on its one hash chain.
-        // A roster version does not show in which local epoch a record was built.
         let epochs = &shard.roster.epochs;
-        let mut local_epochs = epochs.list_epochs(shard_id).iter().filter(|epoch| epoch.id.is_local());
-        let is_ambiguous = local_epochs.any(|it| epochs.find_roster_id(shard_id, it.first_generation) == query.epoch);
-        let has_epoch = |version| !is_ambiguous && epochs.find_id_at(shard_id, version) == query.epoch;
+        let is_identified = epochs.is_identified_by_roster(shard_id, query.epoch);
+        let has_epoch = |version| is_identified && epochs.find_id_at(shard_id, version) == query.epoch;
         let iterate_ancestors = || self.history.iterate_head_ancestors(query.file_key, slot).take(MAX_TRACED_RECORDS);
         match self.history.find_record_from(query.file_key, slot..=slot) {
             Some(record) if record.signature == query.signature => HeadVerdict::Kept,

@@ -59,15 +59,12 @@ impl History {
     /// Returns whether the collected records prove that the head descends from the one of `query`.
     pub fn has_collected_ancestor(&self, query: &HeadQuery) -> bool {
         let mut ends = self.read_collected_prefix(query.file_key).into_iter().flat_map(|prefix| prefix.epoch_ends);
-        // The prefix counts the records of a local epoch toward the one before it.
         let roster = self.roster.get_roster();
-        let shard = roster.get_directory_shard(query.file_key.directory);
-        let local_epoch = roster.epochs.list_epochs(shard).iter().find(|it| it.id == query.epoch && it.id.is_local());
-        let query_epoch =
-            local_epoch.map_or(query.epoch, |it| roster.epochs.find_roster_id(shard, it.first_generation));
+        let is_identified =
+            roster.epochs.is_identified_by_roster(roster.get_directory_shard(query.file_key.directory), query.epoch);
         ends.any(|(epoch, slot, signature)| {
             (slot, signature) == (query.slot, abridge_signature(&query.signature))
-                || epoch == query_epoch && slot > query.slot
+                || is_identified && epoch == query.epoch && slot > query.slot
         })
     }
 
