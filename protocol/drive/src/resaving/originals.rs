@@ -80,7 +80,10 @@ impl Resaver {
         let policy = ReadPolicy { visibility: Visibility::Peek, ..ReadPolicy::new(consistency, timeout) };
         let mut names = Vec::<&str>::new();
         while names.len() < MAX_PATH_BYTES {
-            if let Some(path) = self.namespace.find_directory_path(directory, policy).await? {
+            // No server answers for a volume that the restore has undone.
+            let has_volume =
+                directory.get_volume_id().is_none_or(|id| self.roster.get_roster().get_volume(id).is_some());
+            if has_volume && let Some(path) = self.namespace.find_directory_path(directory, policy).await? {
                 return Ok(names.iter().rev().try_fold(path, |path, name| path.join(name)).ok());
             }
             let Some((parent, name)) = undone_directories.get(&directory) else { break };
