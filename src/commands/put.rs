@@ -4,6 +4,7 @@ mod differences;
 mod trees;
 
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
 use clap::Args;
@@ -25,6 +26,7 @@ use crate::transfer::local_content::LocalContent;
 use crate::transfer::local_tree::{LocalEntry, LocalTree, UploadItem, convert_to_drive_name, convert_to_text};
 use crate::transfer::progress::create_progress_bar;
 use crate::transfer::secrets::Secrets;
+use crate::transfer::upload::recording::SaveRecorder;
 use crate::transfer::upload::{BasePolicy, Uploader};
 
 #[derive(Args)]
@@ -81,9 +83,12 @@ pub async fn put_files(session: &Session, arguments: PutArguments) -> Result<()>
         (None, true) => BasePolicy::Newest,
         (None, false) => BasePolicy::Remembered,
     };
-    let (bases, records) = (session.open_base_versions().await?, session.open_copy_records().await?);
+    let (bases, records) =
+        (Arc::new(session.open_base_versions().await?), Arc::new(session.open_copy_records().await?));
+    let recorder = SaveRecorder::start(bases.clone(), records.clone());
     let (secrets, progress) = (Secrets::load(&session.location), create_progress_bar(session.format));
-    let uploader = Uploader { session, bases, records, secrets, policy, progress, lost_files: Default::default() };
+    let uploader =
+        Uploader { session, bases, records, recorder, secrets, policy, progress, lost_files: Default::default() };
     let versions = if arguments.atomic {
         uploader
             .upload_file_set(&collect_file_set(session, LocalTree::new(roots, &uploader.secrets, &excluded))?)

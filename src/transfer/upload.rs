@@ -2,14 +2,17 @@
 
 pub mod lost_files;
 mod older_copies;
+pub mod recording;
 mod shapefiles;
 pub mod units;
 
 use std::path::Path;
+use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
 use bytes::Bytes;
 use futures::TryStreamExt;
+use futures::future::{join_all, try_join_all};
 use indicatif::ProgressBar;
 use meshdrive_client::{
     Evidence, SaveDecision, SavePlan, advance_base, decide_save, retry_write, write_on_same_content,
@@ -22,6 +25,7 @@ use meshdrive_core::path::DrivePath;
 
 use self::lost_files::LostFiles;
 use self::older_copies::print_conflict_copy;
+use self::recording::{SaveRecorder, SavedCopy};
 use self::units::{ObsoleteSidecar, check_sidecars_listed};
 use super::batch::{Outcome, acquire_transfer_slot};
 use super::local_content::LocalContent;
@@ -48,8 +52,9 @@ pub enum BasePolicy {
 
 pub struct Uploader<'a> {
     pub session: &'a Session,
-    pub bases: BaseVersionStore,
-    pub records: CopyRecords,
+    pub bases: Arc<BaseVersionStore>,
+    pub records: Arc<CopyRecords>,
+    pub recorder: SaveRecorder,
     pub secrets: Secrets,
     pub policy: BasePolicy,
     pub progress: ProgressBar,
@@ -121,7 +126,7 @@ impl Uploader<'_> {
                 if current.path.fold() == item.remote_path.fold()
                     && self.has_content(current, upload.digest).await? =>
             {
-                self.remember_version(&upload, current);
+                self.remember_version(&upload, current).await;
                 Ok(Outcome::Unchanged)
             }
             _ => Err(error),
@@ -154,7 +159,7 @@ impl Uploader<'_> {
                 if upload.options.base_etag.as_ref() != Some(&current.etag)
                     && self.has_content(&current, upload.digest).await? =>
             {
-                self.remember_version(upload, &current);
+                self.remember_version(upload, &current).await;
                 Ok(Some(current))
             }
             _ => Ok(None),
@@ -295,7 +300,7 @@ impl Uploader<'_> {
                 self.bases.remove_bases(path, *etag).ok();
             }
         }
-        uploads.iter().zip(&versions).for_each(|(upload, saved)| self.remember_version(upload, saved));
+        join_all(uploads.iter().zip(&versions).map(|(upload, saved)| self.remember_version(upload, saved))).await;
         Ok(versions)
     }
 
@@ -400,7 +405,7 @@ impl Uploader<'_> {
             self.session.drive.write_file(&upload.item.remote_path, WriteMode::Replace, body, options)
         });
         let saved = self.track_save(std::slice::from_ref(upload), save).await?;
-        self.remember_version(upload, &saved);
+        self.remember_version(upload, &saved).await;
         Ok(saved)
     }
 
@@ -424,7 +429,7 @@ impl Uploader<'_> {
             self.session.drive.set_attributes(&upload.item.remote_path, options)
         });
         let saved = self.track_save(std::slice::from_ref(upload), save).await?;
-        self.remember_version(upload, &saved);
+        self.remember_version(upload, &saved).await;
         Ok(Outcome::Changed(Box::new(saved)))
     }
 
@@ -435,19 +440,19 @@ impl Uploader<'_> {
         save: impl Future<Output = Result<T, DriveError>>,
     ) -> Result<T> {
         let set_pending = |is_pending: bool| {
-            uploads.iter().filter(|upload| !upload.content.is_pipe).try_for_each(|upload| {
+            try_join_all(uploads.iter().filter(|upload| !upload.content.is_pipe).map(move |upload| {
                 let record = CopyRecord { modes: upload.modes, pending_save: is_pending.then_some(upload.digest) };
-                self.records.set_record(&upload.item.remote_path, &upload.item.local_path, record)
-            })
+                self.recorder.set_record(upload.item, record)
+            }))
         };
-        set_pending(true).context("nothing was saved")?;
+        set_pending(true).await.context("nothing was saved")?;
         let error = match save.await {
             Ok(saved) => return Ok(saved),
             Err(error) => error,
         };
         if error != DriveError::OutcomeUnknown {
             // A record that stays only makes the next `put` compare the content.
-            set_pending(false).ok();
+            set_pending(false).await.ok();
         }
         Err(LocalContent::explain_failure(uploads.iter().map(|upload| &upload.content), error))
     }
@@ -467,31 +472,21 @@ impl Uploader<'_> {
     }
 
     /// The drive has the version, so a failure here is none of the command: the pending record identifies the version.
-    fn remember_version(&self, upload: &Upload<'_>, version: &VersionInfo) {
-        self.bases.set_min_version(&upload.item.remote_path, version.version);
-        if !upload.content.is_pipe
-            && let Err(error) = self.record_copy(upload, version)
-        {
+    async fn remember_version(&self, upload: &Upload<'_>, version: &VersionInfo) {
+        let Upload { item, content, digest, recorded_base, is_older_copy, .. } = upload;
+        let modes = Modes { local: content.attributes.mode.unwrap_or(version.mode), remote: version.mode };
+        let copy = SavedCopy {
+            item: (*item).clone(),
+            version: version.clone(),
+            digest: *digest,
+            recorded_base: recorded_base.clone(),
+            is_older_copy: *is_older_copy,
+            modes: Some(modes).filter(|_| !content.is_pipe),
+        };
+        if let Some(error) = self.recorder.record_copy(copy).await.err().filter(|_| !content.is_pipe) {
             let warning = format!("warning: cannot record version {} of {}: {error:#}", version.version, version.path);
             self.progress.suspend(|| print_diagnostic(warning));
         }
-    }
-
-    fn record_copy(&self, upload: &Upload<'_>, version: &VersionInfo) -> Result<()> {
-        let Upload { item: item @ UploadItem { local_path, remote_path, .. }, content, .. } = upload;
-        // A `get` may have replaced the file since it was read.
-        if self.bases.get_base(remote_path, local_path)? == upload.recorded_base {
-            self.set_base(item, version, upload.digest)?;
-            if upload.is_older_copy {
-                self.records.set_origin(local_path, None)?;
-            } else if let Some(mut origin) = self.records.get_origin(local_path)?
-                && origin.record_save(self.records.hash_source(remote_path), upload.digest.hash.into())
-            {
-                self.records.set_origin(local_path, Some(&origin))?;
-            }
-        }
-        let modes = Modes { local: content.attributes.mode.unwrap_or(version.mode), remote: version.mode };
-        self.records.set_modes(remote_path, local_path, modes)
     }
 
     fn set_base(&self, item: &UploadItem, version: &VersionInfo, digest: ContentDigest) -> Result<()> {

@@ -96,7 +96,7 @@ impl FileSaver {
             && !write.may_repeat_main_part()
         {
             write.set_body(&mode, BodyDigest::compute(body));
-            return self.append_across_moves(write, Bytes::copy_from_slice(body)).await;
+            return Box::pin(self.append_across_moves(write, Bytes::copy_from_slice(body))).await;
         }
         // A large save is paced by its upload, and would hold a permit for too long.
         if chunker.peek_whole_body().is_none() {

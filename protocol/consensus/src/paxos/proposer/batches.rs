@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use meshdrive_core::batch_window::BatchWindow;
 use meshdrive_core::ids::{DriveId, Signature};
-use meshdrive_core::record::{Record, compute_writer_digest};
+use meshdrive_core::record::{Record, RecordKind, compute_writer_digest};
 use meshdrive_core::signing::BatchSigner;
 
 use super::Proposer;
@@ -29,8 +29,8 @@ impl Proposer {
     pub(super) async fn sign_fast_record(&self, record: &Record, drive_id: DriveId) -> Signature {
         let (environment, log_count) = (&self.environment, self.commit_locks.count_busy_logs());
         let digest = compute_writer_digest(drive_id, record.compute_hash());
-        // A retry may build a record without a new entry again, and must then give it the same signature.
-        if log_count >= MIN_BUSY_LOG_COUNT && !record.list_new_entries().is_empty() {
+        // The retry of a lease call builds the same record again, and its earlier votes count only under the same signature.
+        if log_count >= MIN_BUSY_LOG_COUNT && !matches!(record.kind, RecordKind::Acquire | RecordKind::Release) {
             let max_delay = (DELAY_PER_LOG * log_count as u32).min(MAX_DELAY);
             let closing = self.batches.window.join_batch(environment, (), max_delay, |_| futures::future::ok(()));
             if let Ok(signature) = self.batches.signer.sign_when_ready(environment, digest, closing).await {
