@@ -21,7 +21,7 @@ parser = argparse.ArgumentParser(description=__doc__)
 parser.add_argument("binary", nargs="?", default=os.environ.get("MESHDRIVE_BIN", "target/release/meshdrive"))
 parser.add_argument("--files", type=int, default=20000, help="of 4 KiB each")
 parser.add_argument("--directory-size", type=int, default=100)
-parser.add_argument("--rows", default="put,scattered", help="any of put, sync, scattered and rm; rm needs put")
+parser.add_argument("--rows", default="scattered,put", help="any of scattered, put, sync, rm, and idle for the work that follows")
 parser.add_argument("--perf", help="arguments of perf, which then runs on the peers during each row")
 parser.add_argument("--counters", action="store_true", help="print each of the fleet's counters that has risen")
 options = parser.parse_args()
@@ -34,6 +34,7 @@ SCATTERED_FILE_COUNT = min(options.files, 5000)
 SCATTERED_WRITER_COUNT = 24
 # Deferred database commits, the catalog and repair's first visit belong to the saves.
 SETTLING_SECONDS = 3
+IDLE_SECONDS = 10
 VERIFICATIONS = "meshdrive_signature_verifications_total"
 
 
@@ -107,6 +108,7 @@ def run_rows(drive):
         "put": lambda: run_command(laptops[0], "put", "-r", source, "put"),
         "sync": lambda: run_command(laptops[1], "sync", "--once", source, "sync"),
         "scattered": lambda: save_scattered_files(laptops),
+        "idle": lambda: time.sleep(IDLE_SECONDS) or options.files,
         "rm": lambda: run_command(laptops[0], "rm", "-r", "put"),
     }
     lines = []
