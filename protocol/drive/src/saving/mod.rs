@@ -121,9 +121,8 @@ impl FileSaver {
 
     /// Waits until the window of saves admits one to `file_key`.
     async fn admit_save(&self, file_key: FileKey, timeout: Duration) -> DriveResult<SaveAdmission<'_>> {
-        let shard = self.roster.get_roster().get_directory_shard(file_key.directory);
         let save_count = MAX_CONCURRENT_SAVES - self.permits.available_permits();
-        self.consensus.proposer.admit_save(shard, save_count, timeout).await.map_err(|error| match error {
+        self.consensus.proposer.admit_save(file_key.directory, save_count, timeout).await.map_err(|error| match error {
             AdmissionError::SilentShard(..) => DriveError::Unavailable(error.to_string()),
             AdmissionError::Overload | AdmissionError::Timeout(_) => DriveError::Overloaded(error.to_string()),
         })

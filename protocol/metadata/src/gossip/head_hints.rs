@@ -4,6 +4,7 @@
 //! fetches the hinted heads of the directories that its peers use, and anti-entropy brings the others.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Bound;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,7 +12,7 @@ use event_listener::Event;
 use hashlink::LruCache;
 use meshdrive_core::certificate::CertifiedRecord;
 use meshdrive_core::environment::{Method, MonotonicTime, Request, wait_until};
-use meshdrive_core::ids::{DirectoryId, FileKey, NameHash, PeerId, Slot};
+use meshdrive_core::ids::{DirectoryId, FileKey, NameHash, PeerId, ShardId, Slot};
 use meshdrive_core::liveness::Liveness;
 use meshdrive_core::record::LogId;
 use meshdrive_core::token_bucket::TokenBucket;
@@ -186,13 +187,17 @@ impl HeadHints {
         for (directory, slots) in directories {
             let get_key = |name_hash| FileKey { directory, name_hash };
             let mut state = self.state.lock();
-            for (name_hash, slot) in slots.into_iter().take(MAX_HINT_COUNT - state.hints.len()) {
+            for &(name_hash, slot) in slots.iter().take(MAX_HINT_COUNT - state.hints.len()) {
                 let hint = state.hints.entry(get_key(name_hash)).or_insert((slot, sender));
                 *hint = (slot, sender).max(*hint);
             }
             let now = self.context.environment.get_time();
             let is_read = state.use_times.peek(&directory).is_some_and(|&time| now < time + USE_LIFETIME);
             drop(state);
+            // Direct votes or a pull may have brought the head first.
+            for file_key in slots.into_iter().map(|(name_hash, _)| get_key(name_hash)) {
+                self.handle_head(file_key, self.context.heads.get_slot(LogId::File(file_key)));
+            }
             // The record of a new directory may arrive after its hints.
             let is_watched = || {
                 let ancestors = self.context.collect_ancestors(vec![get_key(NameHash([0; _]))]);
@@ -208,6 +213,17 @@ impl HeadHints {
     /// Forgets the hint of `file_key` if its new head has reached it.
     pub fn handle_head(&self, file_key: FileKey, head_slot: Slot) {
         self.state.lock().hints.extract_if(file_key..=file_key, |_, (slot, _)| *slot <= head_slot).for_each(drop);
+    }
+
+    /// Returns the shards in which this server lacks hinted heads.
+    pub fn list_lagging_shards(&self) -> BTreeSet<ShardId> {
+        let state = self.state.lock();
+        let find_next = |&directory: &DirectoryId| {
+            let last_key = FileKey { directory, name_hash: NameHash([u8::MAX; _]) };
+            Some(state.hints.range((Bound::Excluded(last_key), Bound::Unbounded)).next()?.0.directory)
+        };
+        let first_directory = state.hints.keys().next().map(|file_key| file_key.directory);
+        std::iter::successors(first_directory, find_next).map(|directory| self.context.get_shard(directory)).collect()
     }
 
     /// Records the use of the directories of `file_keys`, and waits briefly for their hinted heads.

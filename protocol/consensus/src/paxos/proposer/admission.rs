@@ -8,9 +8,9 @@ use std::pin::pin;
 use std::time::Duration;
 
 use meshdrive_core::environment::Environment;
-use meshdrive_core::ids::ShardId;
+use meshdrive_core::ids::{DirectoryId, ShardId};
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
+use tokio::sync::{Mutex as AsyncMutex, Semaphore};
 
 use super::Proposer;
 use super::backlog::Backlog;
@@ -46,6 +46,8 @@ pub enum AdmissionError {
 pub struct SaveWindow {
     backlog: Mutex<Backlog>,
     permits: Semaphore,
+    /// Indexed by a hash of the directory. Only the holder of each waits for `permits`, so directories are served round-robin.
+    directory_queues: Vec<AsyncMutex<()>>,
     state: Mutex<WindowState>,
 }
 
@@ -69,12 +71,16 @@ impl Default for SaveWindow {
             overload_sample_count: 0,
             sample_count: 0,
         };
-        Self { permits: Semaphore::new(INITIAL_WINDOW_SIZE), state: Mutex::new(state), backlog: Mutex::default() }
+        let (permits, directory_queues) =
+            (Semaphore::new(INITIAL_WINDOW_SIZE), (0..=u8::MAX).map(|_| AsyncMutex::new(())).collect());
+        Self { permits, directory_queues, state: Mutex::new(state), backlog: Mutex::default() }
     }
 }
 
 impl SaveWindow {
-    async fn acquire_permit(&self) -> SavePermit<'_> {
+    async fn acquire_permit(&self, directory: DirectoryId) -> SavePermit<'_> {
+        let queue_index = directory.0.iter().fold(0, |hash, byte| hash ^ byte);
+        let _guard = self.directory_queues[usize::from(queue_index)].lock().await;
         self.permits.acquire().await.expect("the semaphore is never closed").forget();
         SavePermit(self)
     }
@@ -82,6 +88,7 @@ impl SaveWindow {
     pub(super) async fn admit_save(
         &self,
         environment: &Environment,
+        directory: DirectoryId,
         save_count: usize,
         timeout: Duration,
     ) -> Result<SavePermit<'_>, AdmissionError> {
@@ -93,7 +100,7 @@ impl SaveWindow {
         scopeguard::defer!(self.backlog.lock().length -= 1);
         let (mut progress_count, mut deadline) =
             (self.backlog.lock().count_progress(), environment.get_time() + timeout);
-        let mut permit = pin!(self.acquire_permit());
+        let mut permit = pin!(self.acquire_permit(directory));
         loop {
             let wait_time = environment.get_remaining_time(deadline).min(MAX_OVERLOAD_WAIT);
             if let Ok(permit) = environment.run_with_timeout(wait_time, &mut permit).await {

@@ -36,6 +36,8 @@ const EXCLUSIVE_PERIOD_MARGIN: Duration = Duration::from_millis(300);
 const MAX_EXCLUSIVE_PERIOD_DOUBLINGS: u32 = 4;
 /// Smaller differences between the distances of acceptors are within the error of their estimates.
 const MIN_ALIGNMENT_DELAY: Duration = Duration::from_millis(10);
+/// Scheduling and disk syncs separate the votes of a round by this much, however short the round trip is.
+const MIN_VOTE_SPREAD: Duration = Duration::from_millis(10);
 
 /// One ballot of this peer. Dropping it before it has a certificate lets the next ballot begin at the acceptors.
 pub struct BallotGuard<'a> {
@@ -174,8 +176,8 @@ impl Proposer {
             }
             // On busy servers the votes are further apart, and needless Accepts would add to the load.
             let queueing_delay = round_duration.saturating_sub(ballot_guard.group.network_round_trip);
-            assembly_timeout =
-                ballot_guard.group.fast_quorum_delay + (2 * queueing_delay).clamp(round_duration / 4, round_duration);
+            let vote_spread = (2 * queueing_delay).clamp(round_duration / 4, round_duration).max(MIN_VOTE_SPREAD);
+            assembly_timeout = ballot_guard.group.fast_quorum_delay + vote_spread;
             let may_vote = |&&acceptor: &&PeerId| {
                 !(self.is_suspect)(acceptor) || answers.iter().any(|answer| answer.acceptor == acceptor)
             };

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use futures::future::{Either, select};
 use meshdrive_core::environment::MonotonicTime;
-use meshdrive_core::ids::ShardId;
+use meshdrive_core::ids::{DirectoryId, ShardId};
 use parking_lot::Mutex;
 
 use super::Proposer;
@@ -62,16 +62,17 @@ pub struct SaveAdmission<'a> {
 }
 
 impl Proposer {
-    /// Waits, in order of arrival, until the servers have capacity for another small save of this peer to `shard`.
+    /// Waits until the servers have capacity for another small save of this peer to `directory`.
     ///
     /// `save_count` is the number of this peer's saves in progress, in any stage.
-    /// `timeout` is the longest wait during which no other save succeeds, or `shard` is silent.
+    /// `timeout` is the longest wait during which no other save succeeds, or the directory's shard is silent.
     pub async fn admit_save(
         &self,
-        shard: ShardId,
+        directory: DirectoryId,
         save_count: usize,
         timeout: Duration,
     ) -> Result<SaveAdmission<'_>, AdmissionError> {
+        let shard = self.roster.get_roster().get_directory_shard(directory);
         let (environment, mut silence_deadline) = (&self.environment, None);
         let permit = loop {
             let now = environment.get_time();
@@ -82,7 +83,7 @@ impl Proposer {
                 }
                 Some(_) => environment.sleep(POLL_INTERVAL).await,
                 None => {
-                    let admission = pin!(self.save_window.admit_save(environment, save_count, timeout));
+                    let admission = pin!(self.save_window.admit_save(environment, directory, save_count, timeout));
                     if let Either::Left((permit, _)) = select(admission, pin!(self.wait_for_silence(shard))).await {
                         break Some(permit?);
                     }

@@ -9,6 +9,7 @@ use meshdrive_core::liveness::Liveness;
 use tokio::sync::Semaphore;
 
 use crate::gossip::context::Context;
+use crate::gossip::head_hints::HeadHints;
 use crate::gossip::messages::CompareShards;
 
 /// Mean time between rounds. Several fit in the 5 s within which a saved version must be visible.
@@ -20,12 +21,17 @@ const MAX_CONCURRENT_PULLS: usize = 3;
 /// Longest wait for one reply, which may queue behind other pulls on a slow link.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
 
-pub(super) fn start_anti_entropy(context: &Arc<Context>) {
-    context.environment.serve(context, |context, sender, CompareShards(fingerprint, position)| async move {
-        let Context { heads, roster, .. } = &*context;
+pub(super) fn start_anti_entropy(context: &Arc<Context>, hints: &Arc<HeadHints>) {
+    let service = Arc::new((context.clone(), hints.clone()));
+    context.environment.serve(&service, |service, sender, CompareShards(fingerprint, position)| async move {
+        let (context @ Context { heads, roster, liveness, .. }, hints) = (&*service.0, &service.1);
+        // The sender would list those shards over this site's uplink, and find nothing that their acceptors lack.
+        let lagging_shards =
+            if liveness.get_topology().is_local(sender) { [].into() } else { hints.list_lagging_shards() };
+        let is_offered = |shard| heads.is_current(shard) && !lagging_shards.contains(&shard);
         roster.observe_position(position, sender);
         let shards = if fingerprint == heads.get_fingerprint() { Vec::new() } else { context.list_shards() };
-        let get_digest = |shard| heads.is_current(shard).then(|| heads.get_shard_fingerprint(shard).get_digest());
+        let get_digest = |shard| is_offered(shard).then(|| heads.get_shard_fingerprint(shard).get_digest());
         (roster.get_roster().get_position(), shards.into_iter().map(get_digest).collect())
     });
     context.environment.spawn(run_rounds(context.clone()));

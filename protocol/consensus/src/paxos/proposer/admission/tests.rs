@@ -25,7 +25,7 @@ fn run_saves(
         environment.sleep(interval * index).await;
         let arrival_time = environment.get_time();
         let save = save_counter.clone();
-        let _permit = window.admit_save(environment, Arc::strong_count(&save), TIMEOUT).await?;
+        let _permit = window.admit_save(environment, DirectoryId::ROOT, Arc::strong_count(&save), TIMEOUT).await?;
         let now = environment.get_time();
         let end_time = now.max(*busy_until.lock()) + service_time;
         *busy_until.lock() = end_time;
@@ -39,7 +39,7 @@ fn run_saves(
 }
 
 fn acquire_free_permits(window: &SaveWindow) -> Vec<SavePermit<'_>> {
-    std::iter::from_fn(|| window.acquire_permit().now_or_never()).collect()
+    std::iter::from_fn(|| window.acquire_permit(DirectoryId::ROOT).now_or_never()).collect()
 }
 
 #[test]
@@ -85,7 +85,7 @@ fn client_with_fixed_number_of_saves_is_not_refused_while_the_window_shrinks() {
     let run_job = async |index: usize| {
         environment.sleep(Duration::from_millis(index as u64)).await;
         while environment.get_time() < Duration::from_secs(15) {
-            let _permit = window.admit_save(environment, JOB_COUNT, TIMEOUT).await?;
+            let _permit = window.admit_save(environment, DirectoryId::ROOT, JOB_COUNT, TIMEOUT).await?;
             let is_slow = environment.get_time() > Duration::from_secs(5);
             let duration = if is_slow { 8 * TARGET_QUEUEING_DELAY } else { ROUND_TRIP };
             environment.sleep(environment.generate_jitter(duration)).await;
@@ -95,6 +95,24 @@ fn client_with_fixed_number_of_saves_is_not_refused_while_the_window_shrinks() {
         Ok::<_, AdmissionError>(())
     };
     assert_eq!(simulation.block_on(join_all((0..JOB_COUNT).map(run_job))), [Ok(()); JOB_COUNT]);
+}
+
+#[test]
+fn save_to_other_directory_waits_for_one_save_of_an_import() {
+    let simulation = Simulation::new(1);
+    let (environment, window) = (&simulation.start_peer(PeerId(0)), &SaveWindow::default());
+    let admission_count = &Mutex::new(0);
+    let run_save = async |directory| {
+        let _permit = window.admit_save(environment, directory, 512, TIMEOUT).await.unwrap();
+        *admission_count.lock() += 1;
+        let admission_index = *admission_count.lock();
+        environment.sleep(ROUND_TRIP).await;
+        admission_index
+    };
+    let other_directory = DirectoryId(1u128.to_be_bytes());
+    let directories = std::iter::repeat_n(DirectoryId::ROOT, 511).chain([other_directory]);
+    let admission_indices = simulation.block_on(join_all(directories.map(run_save)));
+    assert_eq!(admission_indices[511], INITIAL_WINDOW_SIZE + 2);
 }
 
 #[test]
