@@ -42,7 +42,7 @@ The first diagnosis of the first failure was a server that had supplied newer he
 
 With records collected in the home, 2 of the first schedules dropped an undone head silently. A collected prefix names each record's epoch by its roster version, and we had let a local epoch count
 as the one before it. Such a prefix now proves nothing there, which can cost a peer that was away for the records' lifetime a needless conflict copy. A record that names its local epoch would avoid that.
-After that change, 300 schedules passed.
+After that change, 300 schedules passed. The mutation `home-restarts-without-epoch` has not been run.
 
 ## Not done: local epochs for the hash shards
 
