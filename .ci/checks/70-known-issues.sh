@@ -10,4 +10,4 @@ python3 -m venv "$work_directory/tools"
   mypy==1.18.2 types-psutil
 "$work_directory/tools/bin/ruff" check --no-cache tests/known_issues benchmarks
 "$work_directory/tools/bin/mypy" --strict --cache-dir "$work_directory/mypy" benchmarks/fleet
-MESHDRIVE_BIN=$PWD/target/release/meshdrive "$work_directory/tools/bin/pytest" -p no:cacheprovider --numprocesses 8 -rxX tests/known_issues
+MESHDRIVE_BIN=$PWD/target/release/meshdrive "$work_directory/tools/bin/pytest" -p no:cacheprovider --numprocesses 8 -rfxX tests/known_issues
