@@ -25,7 +25,8 @@ impl MountedUser {
     }
 
     pub async fn restart_mount(&mut self) -> Result<()> {
-        self.run_script("fusermount3 -uz drive").await?;
+        // A mount namespace that another test has created meanwhile has a copy of the mount. `rmdir` detaches that too.
+        self.run_script("fusermount3 -uz drive; rmdir drive").await?;
         assert_eq!(self.mount.wait_for_exit_code().await?, Some(0));
         self.mount = start_mount(&self.user).await?;
         Ok(())

@@ -286,6 +286,12 @@ impl Inode {
         }
     }
 
+    /// As [`Self::is_being_changed`], but waits for the lock of the writer. The late release of a closed handle and the save
+    /// of deferred attributes hold it too.
+    pub async fn has_active_writer(&self) -> bool {
+        self.is_being_changed() && self.writer.read().await.as_ref().is_some_and(|writer| writer.is_active())
+    }
+
     pub fn has_pending_changes(&self) -> bool {
         self.writer.try_read().is_ok_and(|writer| writer.as_ref().is_some_and(|writer| writer.has_changes()))
     }

@@ -154,7 +154,9 @@ impl Volume {
         to: &DrivePath,
         target: Option<&Inode>,
     ) -> MountResult<bool> {
-        let Some(moved) = source.get_saved_version().filter(|_| !source.is_being_changed()) else { return Ok(false) };
+        let (false, Some(moved)) = (source.has_active_writer().await, source.get_saved_version()) else {
+            return Ok(false);
+        };
         let is_copied = self.copy_into_part(thread_id, caller, source, to, target.is_some()).await?;
         if is_copied {
             let path = source.get_path();

@@ -172,9 +172,8 @@ impl Volume {
     async fn join_edit(&self, thread_id: u32, caller: Caller, name: &PartName) -> MountResult<Option<EditGuard>> {
         // A part that was opened before its `.shp` existed stays an ordinary file until it is closed.
         let linked_inode = self.inodes.lock().find_inode(&name.create_path(name.index));
-        // The late release of a closed handle also holds the writer's lock.
-        if let Some(inode) = linked_inode.filter(|inode| inode.is_being_changed())
-            && inode.writer.read().await.as_ref().is_some_and(|writer| writer.is_active())
+        if let Some(inode) = linked_inode
+            && inode.has_active_writer().await
         {
             return Ok(None);
         }
