@@ -1,9 +1,10 @@
 //! `status`.
 
 use std::io;
+use std::time::Duration;
 
 use anyhow::Result;
-use meshdrive_core::interface::{Administration, Status, SyncStatus};
+use meshdrive_core::interface::{Administration, Status, SyncStatus, VolumeStatus};
 use serde::Serialize;
 
 use crate::failure::{EXIT_UNAVAILABLE, SilentExit};
@@ -32,10 +33,24 @@ pub async fn show_status(session: &Session) -> Result<()> {
     if status.ready { Ok(()) } else { Err(SilentExit(EXIT_UNAVAILABLE).into()) }
 }
 
+fn format_home_row(home: &VolumeStatus) -> [String; 5] {
+    let age = home.oldest_single_site_seconds.filter(|_| home.single_site_bytes != Some(0)).map(Duration::from_secs);
+    [
+        home.path.as_str().to_owned(),
+        home.site.clone().unwrap_or_default(),
+        if home.available { "yes" } else { "NO" }.to_owned(),
+        home.single_site_bytes.map_or("unknown".to_owned(), format_size),
+        age.map_or("-".to_owned(), |age| humantime::format_duration(age).to_string()),
+    ]
+}
+
 fn print_report(status: &Status, syncs: &[SyncStatus]) -> io::Result<()> {
     let Status { drive, peer, member, site, key_version, .. } = status;
     print_line(format!("{peer} is a {} of {member} at {site}, in the drive {drive}.", format_variant(status.kind)))?;
-    print_line(if status.ready { "It is ready to read and save." } else { "It is NOT ready to read and save." })?;
+    let homes = Vec::from_iter(status.volumes.iter().filter(|volume| volume.site.is_some()));
+    let (negation, scope) =
+        (if status.ready { "" } else { "NOT " }, if homes.is_empty() { "" } else { " outside the homes" });
+    print_line(format!("It is {negation}ready to read and save{scope}."))?;
     print_line(format!("It stores {}. The drive key is at version {key_version}.", format_size(status.stored_bytes)))?;
     print_line("")?;
     let heading = ["SITE", "LINK", "SERVERS REACHABLE", "LAPTOPS", "WAN THIS MONTH"];
@@ -46,6 +61,11 @@ fn print_report(status: &Status, syncs: &[SyncStatus]) -> io::Result<()> {
         [site.name.clone(), format_variant(site.link), servers, site.laptop_count.to_string(), traffic]
     })?;
     print_line("")?;
+    if !homes.is_empty() {
+        let heading = ["VOLUME", "HOME", "AVAILABLE", "ONLY AT ITS SITE", "OLDEST OF THAT"];
+        OutputFormat::Text.print_list(&homes, heading, |home| format_home_row(home))?;
+        print_line("")?;
+    }
     syncs.iter().try_for_each(print_sync_status)?;
     if status.problems.is_empty() {
         return print_line("No problems.");

@@ -50,6 +50,12 @@ async fn recovery_continues_a_file_from_the_version_that_has_left_its_home() -> 
     })
     .await?;
 
+    let output = run_meshdrive(&admin.data_directory, "status").await?;
+    assert!(
+        output.lines().any(|line| line.starts_with("camp") && line.contains("yes") && line.contains("MiB")),
+        "{output}"
+    );
+
     servers.iter().chain(&laptops).try_for_each(|peer| peer.kill())?;
     let names = Vec::from_iter(servers.iter().map(|server| server.spec.name.clone()));
     wait_for_peers(admin, |peers| peers.iter().all(|peer| !names.contains(&peer.name) || peer.live == Some(false)))
