@@ -10,7 +10,7 @@ does not attest. And a ready acceptor refutes any vote of an earlier generation 
 
 | Option | Result |
 | --- | --- |
-| A *seal*: a quorum stops its fast votes, one acceptor decides every open slot, and stores the heads and the sealed generation at a quorum. Recovery ignores sealed votes, and prepares twice before it adopts two fast votes. | A model found no violation in 1,000,000 schedules, and all 21 of its mutations failed. Not built. It needs a stored number that catch-ups, handovers and epochs copy, a driver with three phases after *every* handover, and a renewal afterwards. |
+| A *seal*: a quorum stops its fast votes, one acceptor decides every open slot, and stores the heads and the sealed generation at a quorum. Recovery ignores sealed votes, and prepares twice before it adopts two fast votes. | A model found no violation in 1,000,000 schedules, and all 21 of its mutations failed. Built later, [as a fallback](seals.md). As the only rule, it needs a stored number that catch-ups, handovers and epochs copy, a driver with three phases after *every* handover, and a renewal afterwards. |
 | Fence only a quorum. Votes store their claims, and recovery reads the links and discards the votes whose link has ended. | Rejected by reasoning. A record may be decided while the third acceptor has never seen it, so each fence must sync heads. And a mover that skips the fence would make a slot decide two records, where it now only permits a stale path. |
 | Each acceptor merges a quorum within its generation, and then refutes votes. | Rejected by reasoning: a promise from before the merge lets a proposer adopt later votes, so it needs the second Prepare again. A new generation voids that promise. |
 | A generation that omits the silent acceptor's boot ID. | Rejected: that acceptor then needs a catch-up from 3 others, so the shard stalls if two others are cut off when it returns. |
@@ -23,9 +23,7 @@ The chosen rules are not in that model. The simulator checks them, with epochs, 
 **Cost beside the seal.** The first move of an outage needs the roster's quorum, and about 2 s. The outage adds two generations, not one.
 
 **A wrong guess:** that saves need the roster's quorum too, so that this costs no availability. Classic commits do not. Model-run independent testing killed 3 of 9 servers,
-all of them acceptors of the roster. 9 of 17 moves of directories in which saves still succeeded then failed, and none of 21 without claims. That is open
-(`roster_outage_blocks_directory_moves.py`), and no fix was tried. It needs the seal as a fallback, for the current generation only, and then three attestations to confirm a path.
-The expiry of the roster leases would stop fast votes too, but a clock would then decide. A shard that must work without the roster should make no claims until then.
+all of them acceptors of the roster. 9 of 17 moves of directories in which saves still succeeded then failed, and none of 21 without claims. [Seals](seals.md) now serve that case.
 
 Three of the model's mutations change nothing here, by reasoning:
 

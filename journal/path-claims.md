@@ -65,10 +65,19 @@ Saves of up to 64 KiB alone have a p99 of 145 to 152, so size is not the main ca
 Ten patches in `testing/sim/mutations.toml` remove the grant check, each closing and fence, each confirmation and the rule for joined directories. Each makes its scenario in
 `scenarios/fences/stale_claims.rs` violate `PathsAreCurrent`. They were run from one build in which a variable selected an equivalent change, not by `mutate`.
 
-## Open: grants delay a move
+## Grants delayed a move
 
-Model-run independent testing had 8 peers save into new subdirectories of a directory. Its move lasted for a median of 91 saves, or 3 to 12 s on a busy machine, against 15 saves before
-claims and 18 with fixed subdirectories. Each such move succeeded. The cause is not confirmed: probably the grants take the slots of the directory's log from the move's read and intent, until there are 64.
-Not tried: granting all shards as soon as two grants collide, or closing the link before the move reads it. No test in the repository shows this yet.
+Model-run independent testing had 8 peers save into new subdirectories of a directory. Each grant took a slot of the directory's log from the move, until there were 64.
+**Now a grant that has lost a slot is for all shards**, so no further one follows. The price is that this directory's move fences every shard.
+
+| Variant | Saves during the median move (`grants_delay_directory_move.py`) | Round trips of the move, 3 seeds (4 alone) |
+| --- | --- | --- |
+| Before claims | 15 | |
+| Fixed subdirectories | 18 to 20.5 | |
+| Each shard by itself | 91 | |
+| All shards after 2 lost slots | 26.5 | 10.9 to 12.4 |
+| All shards after 1 lost slot | 21, 24.5 and 25.5 | 6.1 |
+
+The script's limit is 24, so it remains a known issue. All its runs were on a busy machine. Not tried: closing the link before the move reads it.
 
 Once, at a load average of 230, the second move of a swap failed with "concurrent writes to the same paths aborted each attempt" although no client wrote there. It was not reproduced.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use meshdrive_core::content::REPLICA_COUNT;
 use meshdrive_core::environment::{Environment, MonotonicTime};
-use meshdrive_core::ids::{BootId, PeerId, ShardId};
+use meshdrive_core::ids::{BootId, Generation, PeerId, ShardId};
 use meshdrive_core::roster::{AcceptorSet, FAST_QUORUM_SIZE, Roster, Shard};
 use meshdrive_roster::{get_acceptor_count, select_acceptors, select_home_acceptors};
 
@@ -44,12 +44,20 @@ pub(crate) struct HealthTracker {
     last_boot_ids: BTreeMap<PeerId, BootId>,
     boot_histories: BootHistories,
     renewal_limiter: RenewalLimiter,
+    /// The last value of [`ServerHealth::sealed_generations`], and when it is read again.
+    pub sealed_generations: (BTreeSet<(ShardId, Generation)>, MonotonicTime),
 }
 
 impl HealthTracker {
     pub fn new(environment: Environment) -> Self {
-        let (observations, last_boot_ids, boot_histories) = Default::default();
-        Self { observations, last_boot_ids, boot_histories, renewal_limiter: RenewalLimiter::new(environment) }
+        let (observations, last_boot_ids, boot_histories, sealed_generations) = Default::default();
+        Self {
+            observations,
+            last_boot_ids,
+            boot_histories,
+            sealed_generations,
+            renewal_limiter: RenewalLimiter::new(environment),
+        }
     }
 
     /// Names the last known boot ID of each acceptor of `set`, the next one of `shard`, that has reported none.
@@ -102,8 +110,15 @@ impl HealthTracker {
             (server, health)
         };
         let servers = roster.iterate_servers().map(|server| server.id).map(classify_server).collect();
-        let (silent_servers, surveyed_shards) = Default::default();
-        let health = ServerHealth { servers, stable_servers, renewable_servers, silent_servers, surveyed_shards };
+        let (silent_servers, surveyed_shards, sealed_generations) = Default::default();
+        let health = ServerHealth {
+            servers,
+            stable_servers,
+            renewable_servers,
+            silent_servers,
+            surveyed_shards,
+            sealed_generations,
+        };
         let mut acceptors: BTreeSet<PeerId> = BTreeSet::new();
         // Any number of homes may be cut off.
         let shards = roster.iterate_shards().filter(|&(id, _)| roster.get_shard_volume(id).is_none());
@@ -129,6 +144,8 @@ pub(crate) struct ServerHealth {
     silent_servers: BTreeSet<PeerId>,
     /// The shards that may be about to begin an epoch, which would replace a renewal.
     pub surveyed_shards: BTreeSet<ShardId>,
+    /// The generations that have no fast commits, because a fence has needed their seals.
+    pub sealed_generations: BTreeSet<(ShardId, Generation)>,
 }
 
 impl ServerHealth {
@@ -209,14 +226,19 @@ impl ServerHealth {
             0 => restarted.iter().any(|(server, _)| self.stable_servers.contains(server)),
             missing_count => restarted.len() >= missing_count,
         };
-        // After this renewal, no move needs to tell the shard of the newest epoch.
         let is_due = is_due
-            || !roster.list_generations_before_epoch(id).is_empty()
+            || self.is_outdated(roster, id, shard)
                 && set.acceptors.iter().all(|server| self.stable_servers.contains(server));
         // An unreachable acceptor would need a catch-up in the new generation.
         let may_proceed =
             set.acceptors.iter().all(|server| self.is_live(*server) || self.stable_servers.contains(server));
         (is_due && may_proceed && is_renewable(roster, set)).then_some(renewed_set)
+    }
+
+    /// Returns whether a renewal of `shard` would end a seal, or spare moves from telling it of the newest epoch.
+    pub fn is_outdated(&self, roster: &Roster, id: ShardId, shard: &Shard) -> bool {
+        !roster.list_generations_before_epoch(id).is_empty()
+            || self.sealed_generations.contains(&(id, shard.get_generation()))
     }
 
     fn name_boot_ids(&self, acceptors: Vec<PeerId>) -> AcceptorSet {

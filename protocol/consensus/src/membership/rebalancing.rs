@@ -20,6 +20,8 @@ use crate::paxos::{BuildContext, CommitError, Committed, Draft, QueueWait, Readi
 
 /// How often an acceptor of the roster samples the servers' liveness.
 const OBSERVATION_INTERVAL: Duration = Duration::from_millis(500);
+/// Finding the seals reads a head of each shard, and their renewal waits for a minute anyway.
+const SEAL_READ_INTERVAL: Duration = Duration::from_secs(20);
 /// How long an acceptor of the roster leaves the next change to each live acceptor before it.
 const TAKEOVER_DELAY: Duration = Duration::from_secs(3);
 
@@ -86,6 +88,11 @@ impl Membership {
         let mut health = tracker.observe_servers(roster, self.environment.get_time(), get_boot_id, is_lost)?;
         health.add_silent_servers(self.list_silent_servers(SILENCE_DURATION), &self.list_silent_servers(RENEWAL_DELAY));
         health.surveyed_shards = self.consensus.recovery.list_surveyed_shards();
+        let now = self.environment.get_time();
+        if now >= tracker.sealed_generations.1 {
+            tracker.sealed_generations = (self.consensus.recovery.list_sealed_generations(), now + SEAL_READ_INTERVAL);
+        }
+        health.sealed_generations.clone_from(&tracker.sealed_generations.0);
         Some(health)
     }
 
@@ -186,7 +193,7 @@ impl GenerationsBuilder<'_> {
                 None => {
                     is_change(row.get_acceptor_set(), set)
                         || context.roster.get_suspended_attester(shard, row.get_generation()).is_some_and(is_answering)
-                        || !context.roster.list_generations_before_epoch(shard).is_empty()
+                        || health.is_outdated(&context.roster, shard, row)
                 }
             }
         });

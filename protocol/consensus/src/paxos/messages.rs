@@ -211,6 +211,8 @@ pub struct LogView {
     pub has_failed_hold: bool,
     /// Whether this acceptor has attested [`Prepare::links`], after it had the head of this view.
     pub has_attested: bool,
+    /// Whether this acceptor still casts fast votes in the generation. Otherwise that may be sealed.
+    pub has_fast_votes: bool,
     /// Whether `votes` lacks its first element, which is the vote that the sender's [`FastAccept`] has asked for.
     pub omits_requested_vote: bool,
 }
@@ -310,6 +312,8 @@ pub enum ShardAction {
     PullHeads,
     /// The acceptor first stores that the sender may announce this incarnation. That supersedes no answer.
     ReserveIncarnation(Incarnation),
+    /// The acceptor first ends its fast votes in the generation.
+    StopFastVotes,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -325,6 +329,8 @@ pub struct ShardReport {
     /// One page of the undecided votes, for [`ShardAction::ListVotes`].
     pub votes: Vec<Vote>,
     pub has_more_votes: bool,
+    /// The undecided slots with a vote or a promise, for [`ShardAction::StopFastVotes`].
+    pub open_slots: Vec<(LogId, Slot)>,
     /// The fingerprint of the shard's heads, if the votes fit in one page.
     pub fingerprint: Option<Fingerprint>,
     /// The highest incarnation that each other acceptor has reserved.

@@ -167,7 +167,7 @@ fn move_of_a_directory_does_not_wait_behind_the_grants_of_its_new_subdirectories
             }
         };
         let (round_trips, _) = simulation.block_on(join(run_move, join_all((0..WRITER_COUNT).map(save_repeatedly))));
-        assert!(round_trips < 13.0, "with seed {seed}, the move takes {round_trips} round trips, and 4 alone");
+        assert!(round_trips < 8.0, "with seed {seed}, the move takes {round_trips} round trips, and 4 alone");
         assert_eq!(cluster.checker.take_results().0, None);
     }
 }

@@ -1,5 +1,6 @@
 //! Acceptors of a file that miss the move of its directory, and then get a write through the old path.
 
+mod seals;
 mod stale_claims;
 
 use meshdrive_consensus::paxos::messages::Prepare;
@@ -42,7 +43,7 @@ struct Fleet {
     version: u64,
 }
 
-/// The messages that the network drops. Heartbeats always arrive, and heads never spread by gossip.
+/// The messages that the network drops. Heartbeats usually arrive, and heads never spread by gossip.
 #[derive(Clone, Default)]
 struct Outage {
     /// These servers reach only each other.
@@ -55,6 +56,8 @@ struct Outage {
     blocks_handovers: bool,
     /// The roster log gets no Prepare from this version on, which keeps a handover open.
     last_roster_version: Option<u64>,
+    /// Whether the minority seems down to the others.
+    blocks_heartbeats: bool,
 }
 
 impl Outage {
@@ -68,7 +71,7 @@ impl Outage {
             prepare.shard == ShardId::ROSTER && self.last_roster_version.is_some_and(|it| prepare.roster.version >= it)
         };
         match message.method {
-            Method::HEARTBEAT | Method::PING => false,
+            Method::HEARTBEAT | Method::PING if !self.blocks_heartbeats => false,
             Method::ANNOUNCE_RECORDS | Method::COMPARE_SHARDS | Method::UPDATE_PROPOSAL | Method::REPORT_SUSPECT => {
                 true
             }

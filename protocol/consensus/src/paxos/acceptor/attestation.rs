@@ -16,7 +16,7 @@ use meshdrive_core::volumes::Scope;
 use parking_lot::Mutex;
 
 use super::{Acceptor, AdmittedShard};
-use crate::paxos::messages::fences::{Fence, MAX_CLOSING_HEADS};
+use crate::paxos::messages::fences::{Fence, FencedState, MAX_CLOSING_HEADS};
 use crate::paxos::messages::{Envelope, Outcome, Prepare, Rejection, RequiredState, require};
 
 /// The number of generations in which this process has become ready. It orders those events against quorum syncs.
@@ -111,7 +111,7 @@ impl Acceptor {
         sender: PeerId,
         request: &Envelope<Fence>,
         closing_heads: &[Arc<CertifiedRecord>],
-    ) -> Outcome<bool> {
+    ) -> Outcome<FencedState> {
         let head_count = closing_heads.len();
         require!(
             head_count <= MAX_CLOSING_HEADS,
@@ -123,9 +123,16 @@ impl Acceptor {
                 self.logs.adopt_head(head.clone(), sender).await?;
             }
         }
+        let is_active = self.admit_request(request, RequiredState::Active).is_ok();
+        let is_sealed = is_active && self.sync_seal(request).await?;
         let mut shard = self.admit_request(request, RequiredState::Any)?;
         let generation = shard.state.generations.get_state(request.generation).ok_or(Rejection::Outdated)?;
         let is_active = generation.is_ready() && !generation.is_stopped;
-        Ok((shard.incarnations, is_active))
+        let state = match (is_active, is_sealed) {
+            (false, _) => FencedState::Inactive,
+            (true, false) => FencedState::Active,
+            (true, true) => FencedState::Sealed,
+        };
+        Ok((shard.incarnations, state))
     }
 }

@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use meshdrive_core::ids::Slot;
+use meshdrive_core::ids::{Generation, Slot};
 use meshdrive_core::record::LogId;
 
 /// An entry stays only if its proposer neither decided the slot nor was followed by another, so there are few.
@@ -18,6 +18,8 @@ pub struct ClosedSlots {
     entries: BTreeMap<LogId, Slot>,
     /// Whether an entry did not fit. Every slot counts as closed from then on.
     has_overflowed: bool,
+    /// The generation in which every slot is closed for a seal.
+    closed_generation: Option<Generation>,
 }
 
 impl ClosedSlots {
@@ -32,6 +34,23 @@ impl ClosedSlots {
         self.has_overflowed || self.entries.get(&log).is_some_and(|&closed| closed >= slot)
     }
 
+    pub fn close_generation(&mut self, generation: Generation) {
+        self.closed_generation = self.closed_generation.max(Some(generation));
+    }
+
+    pub fn is_generation_closed(&self, generation: Generation) -> bool {
+        self.closed_generation >= Some(generation)
+    }
+
+    /// Returns whether the entries are all the closed slots of `generation`.
+    pub fn has_open_slots(&self, generation: Generation) -> bool {
+        !self.has_overflowed && !self.is_generation_closed(generation)
+    }
+
+    pub fn iterate_slots(&self) -> impl Iterator<Item = (LogId, Slot)> {
+        self.entries.iter().map(|(&log, &slot)| (log, slot))
+    }
+
     /// Removes the entry of `log` if `head_slot` has reached it, and returns whether it did.
     pub fn remove_decided(&mut self, log: LogId, head_slot: Slot) -> bool {
         self.entries.extract_if(log..=log, |_, closed| *closed <= head_slot).count() > 0
@@ -39,7 +58,7 @@ impl ClosedSlots {
 
     /// Returns the slots to decide so that the table does not overflow.
     pub fn iterate_excess_slots(&self) -> impl Iterator<Item = (LogId, Slot)> {
-        self.entries.iter().take(self.entries.len().saturating_sub(RECLAIM_LENGTH)).map(|(&log, &slot)| (log, slot))
+        self.iterate_slots().take(self.entries.len().saturating_sub(RECLAIM_LENGTH))
     }
 }
 

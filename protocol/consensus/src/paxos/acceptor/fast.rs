@@ -88,7 +88,11 @@ impl Acceptor {
         let is_allowed = self.remembers_closed_slots(&shard.roster, record.log)
             && match shard.state.votes.get_vote(vote.get_position()) {
                 Some(earlier) => earlier.is_same_as(vote),
-                None => self.is_slot_open(&shard, record) && self.can_attest_links(&shard, request),
+                None => {
+                    self.has_fast_votes(&shard, record.log)
+                        && self.is_slot_open(&shard, record)
+                        && self.can_attest_links(&shard, request)
+                }
             };
         Ok(is_allowed.then_some(shard))
     }

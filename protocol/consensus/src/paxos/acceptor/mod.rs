@@ -13,6 +13,7 @@ mod prepare;
 mod promises;
 mod queries;
 mod requests;
+mod seals;
 mod votes;
 
 use std::sync::Arc;
@@ -70,6 +71,7 @@ pub struct Acceptor {
     pub promise_bounds: PromiseBounds,
     pub lease_timers: LeaseTimers,
     pub link_syncs: LinkSyncs,
+    pub seal_requests: seals::SealRequests,
 }
 
 pub struct AcceptorShard {
@@ -133,6 +135,7 @@ impl Acceptor {
         let lease_timers = LeaseTimers::default();
         let acceptor = Arc::new(Self {
             first_roster_version: generations::load_first_roster_version(&*environment.database, &roster.get_roster()),
+            seal_requests: Default::default(),
             link_syncs: LinkSyncs::new(&roster.get_roster()),
             environment,
             roster,

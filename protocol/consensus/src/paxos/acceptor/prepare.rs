@@ -166,6 +166,7 @@ impl Acceptor {
             highest_counter: shard.state.promises.get_highest_counter(),
             has_failed_hold: self.has_failed_hold.load(Ordering::Relaxed),
             has_attested: false,
+            has_fast_votes: self.has_fast_votes(shard, read.log),
             omits_requested_vote: false,
         };
         Ok((view, head))

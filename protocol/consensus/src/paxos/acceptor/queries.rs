@@ -14,10 +14,12 @@ impl Acceptor {
             let epoch = self.roster.get_roster().epochs.find_id(query.shard, query.generation);
             self.logs.pull_heads(query.shard, sender, Pull::within(epoch)).await?;
         }
-        let answer = self.read_report(&query)?;
+        let is_stop = matches!(query.body.action, ShardAction::StopFastVotes);
+        let open_slots = if is_stop { self.stop_fast_votes(&query)? } else { Vec::new() };
+        let (incarnations, report) = self.read_report(&query)?;
         // The sender relies on its incarnation, the pulled heads, and the roster that stops or fences this acceptor.
         self.environment.database.sync().await?;
-        Ok(answer)
+        Ok((incarnations, ShardReport { open_slots, ..report }))
     }
 
     /// Stores the incarnation that `sender` reserves or announces in `query`.
@@ -65,6 +67,7 @@ impl Acceptor {
             highest_counter: shard.state.promises.get_highest_counter(),
             votes,
             has_more_votes,
+            open_slots: Vec::new(),
             fingerprint: Some(self.logs.heads.get_shard_fingerprint(query.shard)),
         };
         Ok((shard.incarnations, report))

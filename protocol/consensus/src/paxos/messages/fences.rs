@@ -13,13 +13,27 @@ use crate::paxos::messages::{AcceptorRequest, Envelope, Response};
 /// The most closing records in one fence.
 pub const MAX_CLOSING_HEADS: usize = 8;
 
-/// Asks an acceptor in any state to acknowledge the heads of its [`FenceBatch`]. The answer is whether it may vote.
-#[derive(Serialize, Deserialize)]
-pub struct Fence;
+/// Asks an acceptor in any state to acknowledge the heads of its [`FenceBatch`].
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Fence {
+    /// Whether 2 attesters stay silent, and the roster has suspended neither.
+    pub needs_seal: bool,
+}
+
+/// The state of an acceptor that has acknowledged a fence.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FencedState {
+    /// It may not vote in the generation.
+    Inactive,
+    /// It may vote.
+    Active,
+    /// It may vote, and has the seal of the generation.
+    Sealed,
+}
 
 impl AcceptorRequest for Fence {
     const METHOD: Method = Method::FENCE_SHARDS;
-    type Value = bool;
+    type Value = FencedState;
 }
 
 /// The requests of one fence to one server. It stores `closing_heads` before it answers any of them.
@@ -31,7 +45,7 @@ pub struct FenceBatch {
 
 impl Request for FenceBatch {
     const METHOD: Method = Method::FENCE_SHARDS;
-    type Reply = Vec<Response<bool>>;
+    type Reply = Vec<Response<FencedState>>;
 }
 
 /// Tells the roster's acceptors that a fence waits for these servers.

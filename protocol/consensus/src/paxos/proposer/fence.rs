@@ -1,7 +1,8 @@
 //! Delivers the records that close links to the acceptors that could otherwise attest those links.
 //!
 //! A fence leaves a generation at most one attester without the records, whose single fast vote forces no decision. A
-//! quorum of the others is ready, and so refutes any vote that an earlier generation casts from then on.
+//! quorum of the others is ready, and so refutes any vote that an earlier generation casts from then on. In a sealed
+//! generation no fast vote counts, so a quorum is enough.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
@@ -20,13 +21,15 @@ use super::Proposer;
 use crate::paxos::ConsensusError;
 use crate::paxos::client::batcher::{BATCH_TIMEOUT, Batcher, RequestBatcher};
 use crate::paxos::messages::Rejection;
-use crate::paxos::messages::fences::{Fence, FenceBatch, ReportSilentAttesters};
+use crate::paxos::messages::fences::{Fence, FenceBatch, FencedState, ReportSilentAttesters};
 use crate::paxos::quorum::{Group, RESEND_MARGIN, Round};
 
 /// How often a fence that waits reports its silent attesters, and the pause after a failed round.
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 /// How long the first round waits for a quorum.
 const QUORUM_TIMEOUT: Duration = Duration::from_secs(2);
+/// A suspension keeps the shard's fast commits, so a fence asks for a seal only after this time.
+const SEAL_DELAY: Duration = Duration::from_secs(2);
 /// Each round waits twice as long as the one before, up to this multiple of the first.
 const MAX_DELAY_FACTOR: u32 = 16;
 
@@ -56,7 +59,7 @@ impl Proposer {
     /// Returns once no call that begins later can take effect by a claim that one of `closing_heads` refutes.
     ///
     /// `granted_shards` are those that the heads grant. It needs a quorum of each. If that lacks 2 attesters, it waits for
-    /// a generation in which one of them is suspended, which takes about 2 s.
+    /// a generation in which one of them is suspended, which takes about 2 s, or else for a seal.
     pub async fn fence_shards(
         &self,
         closing_heads: Vec<Arc<CertifiedRecord>>,
@@ -142,17 +145,19 @@ impl FenceCall<'_> {
         let Ok(group) = client.get_group(&roster, shard, generation) else { return true };
         let silent_attesters = Mutex::new(roster.list_attesters(shard, generation));
         let rounds = async {
-            let mut delay_factor = 1;
+            let (mut delay_factor, mut request, start_time) = (1, Fence { needs_seal: false }, environment.get_time());
             while let Err(rejection) =
-                self.run_round(&group, needs_active_quorum, &silent_attesters, delay_factor).await
+                self.run_round(&group, (request, needs_active_quorum), &silent_attesters, delay_factor).await
             {
+                request.needs_seal |=
+                    rejection.is_none() && environment.get_time() + RETRY_INTERVAL >= start_time + SEAL_DELAY;
                 delay_factor = (delay_factor * 2).min(MAX_DELAY_FACTOR);
                 let mut overdue_attesters = silent_attesters.lock().clone();
                 overdue_attesters.retain(|_| rejection.is_none());
                 let rejection = rejection.unwrap_or_else(|| {
                     let peers = Vec::from_iter(overdue_attesters.iter().map(|peer| format!("peer {peer}"))).join(" and ");
                     Rejection::Unavailable(format!(
-                        "shard {shard} has no answer from {peers}, and no quorum of the roster's acceptors has suspended one"
+                        "shard {shard} has no answer from {peers}, and the other acceptors cannot go on without them yet"
                     ))
                 });
                 self.obstacles.lock().insert((shard, generation), (rejection, overdue_attesters));
@@ -173,18 +178,21 @@ impl FenceCall<'_> {
     async fn run_round(
         &self,
         group: &Group,
-        needs_active_quorum: bool,
+        (request, needs_active_quorum): (Fence, bool),
         silent_attesters: &Mutex<Vec<PeerId>>,
         delay_factor: u32,
     ) -> Result<(), Option<Rejection>> {
         let Proposer { environment, client, is_suspect, .. } = self.proposer;
         let send_request = |acceptor| {
-            let answer = client.call_in_batch(&self.batcher, group, acceptor, Fence);
+            let answer = client.call_in_batch(&self.batcher, group, acceptor, request);
             answer.inspect_ok(move |_| silent_attesters.lock().retain(|&attester| attester != acceptor))
         };
         let mut round = Round::new(environment, group, send_request);
-        let is_counted = |&is_active: &bool| is_active || !needs_active_quorum;
-        round.collect_answers(is_counted, usize::MAX, QUORUM_TIMEOUT * delay_factor).await?;
+        let is_counted = |&state: &FencedState| state != FencedState::Inactive || !needs_active_quorum;
+        let answers = round.collect_answers(is_counted, usize::MAX, QUORUM_TIMEOUT * delay_factor).await?;
+        if answers.iter().filter(|answer| answer.value == FencedState::Sealed).count() >= group.quorum_size {
+            return Ok(());
+        }
         let estimate_delay = |&attester: &PeerId| match is_suspect(attester) {
             true => group.get_grace_period(),
             false => client.estimate_round_trip(attester) * 3 + RESEND_MARGIN,

@@ -16,8 +16,8 @@ use meshdrive_core::roster::FAST_QUORUM_SIZE;
 use super::Proposer;
 use super::assembly::{AnswerStream, Assembly};
 use crate::paxos::LeaseClaim;
-use crate::paxos::cutover::{KeyStatus, get_key_status};
-use crate::paxos::logs::get_slot;
+use crate::paxos::cutover::{Cutover, KeyStatus, get_key_status};
+use crate::paxos::logs::{get_record, get_slot};
 use crate::paxos::messages::{
     Abandon, AwaitCutover, FastAccept, LogView, Prepare, Proposal, ReadLog, Rejection, Vote, Witness,
     select_counting_votes,
@@ -80,11 +80,26 @@ impl Prepared<'_> {
 
     /// Returns `None` unless the answers confirm the links. Otherwise they did so after the returned slot was decided.
     ///
-    /// A quorum is still active, so no later generation has been fenced. In this one, a fence misses at most one attester.
+    /// A quorum is still active, so no later generation has been fenced. In this one, a fence misses at most one attester,
+    /// unless it rests on a seal. Each quorum then has an acceptor without fast votes.
     pub fn find_attested_slot(&self) -> Option<Slot> {
         let attesting_views = self.view.answers.iter().map(|answer| &answer.value).filter(|view| view.has_attested);
         let head_slots = Vec::from_iter(attesting_views.map(|view| view.head_slot.max(self.view.known_slot)));
-        head_slots.iter().copied().min().filter(|_| head_slots.len() >= self.ballot_guard.group.quorum_size.min(2))
+        let (quorum_size, answers) = (self.ballot_guard.group.quorum_size, &self.view.answers);
+        let may_be_sealed = answers.iter().any(|answer| !answer.value.has_fast_votes);
+        let required_count = if may_be_sealed { quorum_size } else { quorum_size.min(2) };
+        head_slots.iter().copied().min().filter(|_| head_slots.len() >= required_count)
+    }
+
+    /// Returns whether `vote` may have been cast after a seal that the answers do not show.
+    ///
+    /// A seal decides each slot in which one of a quorum had a vote or a promise when it stopped its fast votes.
+    fn may_follow_seal(&self, vote: &Vote) -> bool {
+        let has_slot = |view: &LogView| {
+            view.votes.iter().any(|own| own.is_same_as(vote))
+                || view.has_fast_votes && view.closed_slot >= vote.proposal.record.slot
+        };
+        vote.ballot.is_fast() && !self.view.answers.iter().all(|answer| has_slot(&answer.value))
     }
 
     /// Returns whether an answer shows that `vote` can be part of no decision.
@@ -133,8 +148,8 @@ impl Proposer {
             Some((_, head)) => head.clone(),
             None => self.logs.get_head_for(log, &group)?,
         };
-        let has_cutover = self.roster.get_roster().key_version > 1 && matches!(log, LogId::File(_));
-        let control_head = has_cutover.then(|| self.logs.get_head(LogId::Control(group.shard))).flatten();
+        let control_head =
+            matches!(log, LogId::File(_)).then(|| self.logs.get_head(LogId::Control(group.shard))).flatten();
         known_head.iter().for_each(|head| self.client.ballot_clock.observe_counter(head.ballot.counter));
         // A distant proposer's ballot is old when it arrives. Without a lead, nearer proposers could always preempt it.
         let lead = if retry.failure_count > 1 { group.round_trip * 2 } else { Duration::ZERO };
@@ -306,7 +321,10 @@ impl Proposer {
         let votes: Vec<&Vote> =
             prepared.view.iterate_undecided_votes().filter(|vote| vote.get_position() == next_position).collect();
         let mut usable_votes = Vec::new();
-        for vote in select_counting_votes(&votes).into_iter().filter(|vote| !prepared.is_refuted(vote)) {
+        let is_excluded = |vote: &Vote| Cutover::from_head(get_record(&prepared.control_head)).excludes_vote(vote);
+        for vote in
+            select_counting_votes(&votes).into_iter().filter(|vote| !prepared.is_refuted(vote) && !is_excluded(vote))
+        {
             let record = &vote.proposal.record;
             match get_key_status(record, &prepared.view.roster, || prepared.control_head.clone()) {
                 KeyStatus::Current | KeyStatus::Listed => usable_votes.push(vote),
@@ -320,6 +338,16 @@ impl Proposer {
                 }
             }
         }
-        Ok(usable_votes.into_iter().max_by_key(|vote| vote.ballot).map(|vote| vote.proposal.clone()))
+        let Some(vote) = usable_votes.into_iter().max_by_key(|vote| vote.ballot) else { return Ok(None) };
+        if prepared.may_follow_seal(vote) {
+            let log = LogId::Control(prepared.ballot_guard.group.shard);
+            let mut retry = Retry::new(&self.environment, &self.metrics, retry.get_remaining_time());
+            let view = self.reader.read_quorum(log, Vec::new(), &mut retry).await?;
+            // Only promises given after the seal are sure to show a record that the votes have decided.
+            if Cutover::from_head(get_record(&view.head)).excludes_vote(vote) {
+                return Err(Rejection::Outdated);
+            }
+        }
+        Ok(Some(vote.proposal.clone()))
     }
 }

@@ -84,7 +84,7 @@ impl Recovery {
         let voted = votes.iter().filter_map(|vote| ListedRecord::from_record(&vote.proposal.record));
         let added = voted.filter(|listed| new_versions.contains(&listed.key_version));
         let retained = previous.listed.iter().copied().filter(|listed| !self.logs.is_slot_decided(listed));
-        let body = Cutover { key_version, listed: retained.chain(added).collect() }.to_bytes();
+        let body = Cutover { key_version, listed: retained.chain(added).collect(), ..previous }.to_bytes();
 
         // A decided record is not listed, so its votes will be ignored. A quorum must have it as a head before that.
         let write_back =

@@ -14,6 +14,7 @@ mod lease_rounds;
 mod local_epochs;
 mod maintenance;
 mod roster_finalization;
+mod seals;
 mod sources;
 mod sync;
 mod transfer;
@@ -131,6 +132,7 @@ impl Recovery {
         self.environment.spawn(self.clone().exchange_incarnations());
         self.environment.spawn(self.clone().repair_history());
         self.environment.spawn(self.clone().sync_links());
+        self.environment.spawn(self.clone().seal_generations());
         self.environment.spawn(self.clone().complete_handovers());
         self.environment.spawn(self.clone().request_epochs());
         self.environment.spawn(self.clone().begin_epochs());

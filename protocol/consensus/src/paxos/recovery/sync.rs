@@ -100,7 +100,12 @@ impl Recovery {
         }
     }
 
-    async fn attempt_sync(&self, shard: ShardId, resend_period: Duration, timeout: Duration) -> Result<(), Rejection> {
+    pub(super) async fn attempt_sync(
+        &self,
+        shard: ShardId,
+        resend_period: Duration,
+        timeout: Duration,
+    ) -> Result<(), Rejection> {
         self.logs.wait_for_epoch(LogId::Control(shard), timeout).await?;
         let has_no_quorum = || self.shards_without_quorum.lock().contains(&shard);
         if has_no_quorum() {

@@ -80,10 +80,14 @@ impl Recovery {
 
     /// Fails if a source has restarted since it answered, because later steps may then have read an older disk.
     pub(crate) async fn confirm_sources(&self, group: &Group, sources: &[&Source]) -> Result<(), Rejection> {
+        let answers = self.query_statuses(group, sources).await?;
+        have_same_incarnations(sources.iter().copied(), &answers).then_some(()).ok_or(Rejection::Outdated)
+    }
+
+    async fn query_statuses(&self, group: &Group, sources: &[&Source]) -> Result<Vec<Source>, Rejection> {
         let query =
             ShardQuery { required_state: RequiredState::Any, incarnation: None, action: ShardAction::GetStatus };
-        let answers = try_join_all(sources.iter().map(|source| self.send_query(group, source.acceptor, query))).await?;
-        have_same_incarnations(sources.iter().copied(), &answers).then_some(()).ok_or(Rejection::Outdated)
+        try_join_all(sources.iter().map(|source| self.send_query(group, source.acceptor, query))).await
     }
 
     /// Durably merges the promises, votes, heads and history of `sources` into this acceptor's.
@@ -97,6 +101,10 @@ impl Recovery {
     ) -> Result<(), Rejection> {
         self.copy_heads(group, sources).await?;
         let remote_sources = self.list_remote_sources(sources);
+        if !is_handover && sources.iter().flat_map(|source| &source.value.votes).any(|vote| vote.ballot.is_fast()) {
+            // One source may have reported before a seal, and others may have voted after it.
+            self.copy_heads(group, &self.query_statuses(group, &remote_sources).await?).await?;
+        }
         for source in &remote_sources {
             self.history.fill_gaps(group.shard, source.acceptor, group.epoch).await?;
         }
@@ -126,9 +134,11 @@ impl Recovery {
         witnesses: &[Witness<'_>],
     ) -> Result<Vec<Vote>, Rejection> {
         let (roster, mut votes_by_position) = (self.roster.get_roster(), BTreeMap::<_, Vec<&Vote>>::new());
+        let cutover = self.logs.get_cutover(shard);
         for vote in votes {
             let (log, slot) = vote.get_position();
-            let is_refuted = || witnesses.iter().any(|witness| witness.refutes_vote(vote));
+            let is_refuted =
+                || cutover.excludes_vote(vote) || witnesses.iter().any(|witness| witness.refutes_vote(vote));
             if roster.get_log_shard(log) == shard && slot > self.logs.get_head_slot(log) && !is_refuted() {
                 votes_by_position.entry((log, slot)).or_default().push(vote);
             }
