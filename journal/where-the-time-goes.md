@@ -78,3 +78,8 @@ machine, at the writer's or the reader's site, where no quorum helps:
 - **Every server pays for every save:** 4.5 ms at 50 a second, with its idle cost, and 1.3 ms at 500. That is 540 and 155 ms of the fleet. At 500 a second, the profile of 8 servers was
   33% kernel (mostly waking threads), 17% Ed25519, 14% QUIC, 8% the runtime, 6% maps, 5% the allocator and 4% SQLite. A further server adds no capacity.
 - Under overload, 30 saves were refused because "a directory above was moved", although none was.
+
+## After batches, streamed saves and homes
+
+The next question for the same fleet: do servers survive the loads that aborted them, what has become of the limits above, and what does a save cost
+in a home when 30 sites read it? One machine can run neither 120 servers nor 30 sites of 4 with their laptops at a useful speed.

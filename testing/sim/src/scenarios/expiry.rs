@@ -71,7 +71,7 @@ fn outage_is_not_reported_as_an_expired_version() {
     simulation.run_for(RETENTION * 2);
     let options = ReadOptions { version: Some(1), consistency: Consistency::Offline, ..Default::default() };
     let result = simulation.block_on(async {
-        let file = cluster.get_services(reader).unwrap().open_file(&parse_path("a"), options).await?;
+        let file = cluster.get_services(reader).unwrap().open_file(&parse_path("a"), options).await.unwrap();
         file.read_range(0..1, DEFAULT_TIMEOUT).await.map(drop)
     });
     assert!(matches!(result, Err(DriveError::Unavailable(_))), "{result:?}");
