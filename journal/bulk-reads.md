@@ -20,6 +20,15 @@ load of 40 to 100, so only CPU seconds are compared. The laptop had no head and 
 
 The third row has two changes, but they are in different processes: the lookups in the laptop and the servers, and the keys in the command. Its fleet was new, and the second row's had been restarted, which inflates that row.
 
+Release builds then alternated 3 times on a quiet 32-core machine, with `benchmarks/tree-fetches.sh` and 10,000 files. Times are in seconds.
+
+| | fd01d72 | 5d165ad | Goal |
+| --- | --- | --- | --- |
+| First `get -r` | 10.5, 10.0, 10.7 | 2.9, 3.3, 3.0 | 1 |
+| First `sync` | 8.7, 8.2, 8.4 | 3.5, 4.1, 3.4 | 1 |
+| First `ls -r` | 0.9, 0.8, 1.2 | 0.5, 0.5, 0.5 | |
+| `get -r` of unchanged files | 1.5, 1.3, 1.5 | 0.7, 0.7, 0.8 | 0.6, in proportion |
+
 ## Decisions
 
 | Option | Result |
