@@ -114,3 +114,10 @@ Model-run independent testers noted these at the named builds. Later commits may
 | `replication_chains_…` | They had 90 s in all, whatever the CPU time, and 6 of 6 runs exceeded that on 2 shared cores. They now fail if 45 s move no byte, or at twice the bytes of a copy on every server, and passed once in 108 s. At low priority on such cores, the one with 4 servers still failed in 5 of 5 runs: with 429 or "more servers are needed" in the 3 whose errors were kept. |
 | `pin_with_corrupt_or_deleted_packs_…` got one 503 offline | Not reproduced. A cause that fits is fixed: objects were retained in an open pack whose file was deleted, and dropped by the next check. A sync now fails for such a pack. |
 | 32 uploads of 4 MiB through 4 servers, on one core with 6 busy loops | **Open.** With a debug build, and a load of 40 to 140 on 32 cores, 8 and 15 failed after minutes with "more servers are needed". That is the symptom of [K56](bug-k56-uploads-on-starved-cpu.md), whose fix waits a bounded time. It was not run with a release build on a core of its own. |
+
+## Two tests that failed on a loaded machine
+
+| Test | Cause, by reading the code | Change |
+| --- | --- | --- |
+| `pin_with_corrupt_or_deleted_packs_is_incomplete_until_it_is_downloaded_again`: the pin stayed complete for 60 s | The pause after a check was 1,000 times its elapsed time. The scrub of 3 MB sleeps for 60 ms, so one that ran before the damage postponed the next by a minute, as did any scheduling delay. | The pause follows the bytes that the check has covered. The test is unchanged. |
+| `laptop_avoids_a_slow_gateway_until_it_recovers`: the gateway was never avoided | A server is slow at 4 times the others' delay, which load raises. The gateway's smoothed round trip also fell during the 6 counted requests. | A late answer precedes each counted request, and its delay grows from 0.4 to 1.6 s. The other servers' delay must still stay below about a tenth of that. |

@@ -133,25 +133,28 @@ async fn laptop_avoids_a_slow_gateway_until_it_recovers() {
     peers.extend([(1, Laptop); 6]);
     peers.push((1, Server));
     let cluster = Cluster::new(&peers).start_peers().await;
-    let count_relayed_requests = async || {
+    // Before each counted request the gateway answers one after `delay`, because its prompt answers to probes soon
+    // lower its smoothed round trip again. It is running while the requests are counted.
+    let count_relayed_requests = async |delay: Duration| {
         let earlier_count = cluster.read_metric(0, "relayed_requests_total");
         for destination in 3..9 {
+            let pause = cluster.pause_peer(0).await;
+            let resume_gateway = tokio::time::sleep(delay).map(|()| drop(pause));
+            tokio::join!(cluster.call_echo(2, 0, 100), resume_gateway).0.unwrap();
             cluster.call_echo(2, destination, 100).await.unwrap();
         }
         cluster.read_metric(0, "relayed_requests_total") - earlier_count
     };
-    wait_until("the gateway relays", async || count_relayed_requests().await > 0).await;
+    let is_relaying = async || count_relayed_requests(Duration::ZERO).await > 0;
+    wait_until("the gateway relays", is_relaying).await;
+    // A server is slow only relative to the others, which a busy machine delays too.
+    let mut delay = Duration::ZERO;
     let is_avoided = async || {
-        // The gateway answers each request, but late. It is running while the requests are counted.
-        for _ in 0..4 {
-            let pause = cluster.pause_peer(0).await;
-            let resume_gateway = tokio::time::sleep(Duration::from_millis(500)).map(|()| drop(pause));
-            tokio::join!(cluster.call_echo(2, 0, 100), resume_gateway).0.unwrap();
-        }
-        count_relayed_requests().await == 0
+        delay = (delay + Duration::from_millis(400)).min(Duration::from_millis(1600));
+        count_relayed_requests(delay).await == 0
     };
     wait_until("the laptop avoids the gateway", is_avoided).await;
-    wait_until("the gateway relays again", async || count_relayed_requests().await > 0).await;
+    wait_until("the gateway relays again", is_relaying).await;
 }
 
 #[tokio::test]

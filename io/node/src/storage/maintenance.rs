@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 use std::sync::{Arc, Weak};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use meshdrive_core::environment::Database;
 use meshdrive_core::ids::ObjectId;
@@ -22,8 +22,12 @@ const SPACE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 const PACK_VERIFICATION_INTERVAL: Duration = Duration::from_secs(2);
 const QUARANTINE_CHECK_INTERVAL: Duration = Duration::from_secs(2);
-/// The pause after a check is this many times its duration, within [`MIN_CHECK_PAUSE`] and [`MAX_CHECK_PAUSE`].
-const CHECK_PAUSE_FACTOR: u32 = 1000;
+/// The pause after a check is its bytes at one of these rates, within [`MIN_CHECK_PAUSE`] and [`MAX_CHECK_PAUSE`]. That is
+/// about 1,000 times its usual duration. Its measured duration would turn one scheduling delay into a pause of minutes.
+const PACK_CHECK_BYTES_PER_SECOND: u64 = 1_600_000_000;
+const SCRUB_BYTES_PER_SECOND: u64 = 50_000;
+/// These bytes of a check take too little time to need a longer pause.
+const UNCOUNTED_CHECK_BYTES: u64 = 4_000_000;
 const MIN_CHECK_PAUSE: Duration = Duration::from_secs(10);
 const MAX_CHECK_PAUSE: Duration = Duration::from_secs(24 * 3600);
 /// A scrub pauses for [`SCRUB_PAUSE`] after this many bytes, which limits it to 50 MB/s, or after this many rows.
@@ -50,8 +54,13 @@ pub(crate) fn start_maintenance(node: &Arc<Node>) {
             tokio::spawn(maintain_disk(store()))
         }
     };
-    tokio::spawn(repeat_check(store(), |store| async move { store.check_pack_files().await }));
-    tokio::spawn(repeat_check(store(), |store| async move { scrub_objects(&store, Retention::Pin).await }));
+    tokio::spawn(repeat_check(store(), PACK_CHECK_BYTES_PER_SECOND, |store| async move {
+        store.check_pack_files().await;
+        store.get_usage().retained_bytes
+    }));
+    tokio::spawn(repeat_check(store(), SCRUB_BYTES_PER_SECOND, |store| async move {
+        scrub_objects(&store, Retention::Pin).await
+    }));
     tokio::spawn(reread_quarantined_copies(store()));
     tokio::spawn(scrub_database(Arc::downgrade(node)));
     if node.store.has_imported_replicas() {
@@ -108,30 +117,36 @@ async fn reread_quarantined_copies(store: Weak<ChunkStore>) {
     }
 }
 
-/// Runs `check` now and after each pause, unless the store retains nothing.
-async fn repeat_check<F: Future<Output = ()>>(store: Weak<ChunkStore>, check: impl Fn(Arc<ChunkStore>) -> F) {
+/// Runs `check` now and after each pause, unless the store retains nothing. It returns the bytes that it has covered.
+async fn repeat_check<F: Future<Output = u64>>(
+    store: Weak<ChunkStore>,
+    bytes_per_second: u64,
+    check: impl Fn(Arc<ChunkStore>) -> F,
+) {
     while let Some(store) = store.upgrade() {
-        let start_time = Instant::now();
+        let mut byte_count = 0;
         if store.get_usage().retained_bytes > 0 {
-            check(store).await;
+            byte_count = check(store).await;
         }
-        sleep((start_time.elapsed() * CHECK_PAUSE_FACTOR).clamp(MIN_CHECK_PAUSE, MAX_CHECK_PAUSE)).await;
+        let pause = Duration::from_secs(byte_count.saturating_sub(UNCOUNTED_CHECK_BYTES) / bytes_per_second);
+        sleep(pause.clamp(MIN_CHECK_PAUSE, MAX_CHECK_PAUSE)).await;
     }
 }
 
 /// Reads the objects with `retention`, which quarantines the corrupt ones. It begins at a random ID, so that a peer that never
-/// runs long enough for all of them still reaches each.
-async fn scrub_objects(store: &ChunkStore, retention: Retention) {
+/// runs long enough for all of them still reaches each. Returns their bytes.
+async fn scrub_objects(store: &ChunkStore, retention: Retention) -> u64 {
     let start = ObjectId(rand::random());
     let earlier_ids = store.iterate_retained_pages(retention, None).flatten().take_while(|&id| id <= start);
-    let mut byte_count = 0;
+    let (mut byte_count, mut total_bytes) = (0, 0);
     for id in store.iterate_retained_pages(retention, Some(start)).flatten().chain(earlier_ids) {
         byte_count += store.read_from_disk(id).await.map_or(0, |object| object.len());
         if byte_count >= SCRUB_STEP_BYTES {
-            byte_count = 0;
+            total_bytes += std::mem::take(&mut byte_count) as u64;
             sleep(SCRUB_PAUSE).await;
         }
     }
+    total_bytes
 }
 
 /// Without it, damage to rarely read rows could accumulate on several acceptors of a shard.
