@@ -143,6 +143,7 @@ async fn download_tree(
     directories.prepare_directory(root, local_root, root_attributes)?;
     let is_excluded = |path: &DrivePath| excluded.contains_path(path);
     let mut listing = TreeListing::list_once(&downloader.session.drive, root, downloader.options, &is_excluded).await;
+    let root_errors = listing.fall_back_to_directories(excluded.list_isolated_homes()).await;
     let get_local_path =
         |path: &DrivePath| local_root.join(PathBuf::from_iter(path.iterate_names().skip(root_depth).map(escape_name)));
     // Copies that stay as they are need no agreement between the listings of their directories.
@@ -157,7 +158,8 @@ async fn download_tree(
     // Directories are created in the listing's order. Nothing is written below one that failed, which may be a link.
     let mut failed_directories = HashSet::new();
     let mut respeller = Respeller::new(&downloader.bases, &downloader.records);
-    let (mut items, mut errors) = (Vec::new(), Vec::from_iter(listing.errors.into_iter().map(convert_listing_error)));
+    let listing_errors = root_errors.into_iter().chain(listing.errors).map(convert_listing_error);
+    let (mut items, mut errors) = (Vec::new(), Vec::from_iter(listing_errors));
     // The listing of a home that is cut off succeeds with what had left it, which is no current backup.
     for TreeEntry { path, .. } in &listing.entries {
         if path.iterate_names().count() == 1 && excluded.is_cut_off(path) {

@@ -5,11 +5,10 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
 use clap::Args;
-use meshdrive_core::interface::{DriveError, NOT_SAVED, Status};
+use meshdrive_core::interface::{DriveError, NOT_SAVED, Status, find_volume};
 use meshdrive_core::path::DrivePath;
 
 use crate::arguments::parse_drive_path;
-use crate::session::{is_path_available, is_ready_except_for_space};
 
 #[derive(Args)]
 pub struct ExclusionOptions {
@@ -40,8 +39,8 @@ pub fn list_excluded_keys(exclusions: &[DrivePath], local_paths: &[PathBuf]) -> 
 #[derive(Default)]
 pub struct ExcludedPaths {
     paths: Vec<DrivePath>,
-    /// The peer's status, if it reaches only some of the homes and the rest of the drive.
-    partial_status: Option<Status>,
+    /// The peer's status, if the transfer spans several volumes.
+    status: Option<Status>,
 }
 
 impl ExcludedPaths {
@@ -53,14 +52,20 @@ impl ExcludedPaths {
         self.paths.extend(keys.iter().filter_map(join_key));
     }
 
-    /// Makes [`Self::is_cut_off`] hold for what `status` shows as cut off from this peer, unless that is everything.
+    /// Makes [`Self::is_cut_off`] hold for what `status` shows as cut off from this peer.
     pub fn set_status(&mut self, status: Status) {
-        let has_available_home = status.volumes.iter().any(|volume| volume.site.is_some() && volume.available);
-        self.partial_status = (has_available_home || is_ready_except_for_space(&status)).then_some(status);
+        self.status = Some(status);
     }
 
     pub fn is_cut_off(&self, path: &DrivePath) -> bool {
-        !path.is_root() && self.partial_status.as_ref().is_some_and(|status| !is_path_available(status, path))
+        let is_cut_off = |status: &Status| find_volume(&status.volumes, path).map_or(status.cut_off, |it| it.cut_off);
+        !path.is_root() && self.status.as_ref().is_some_and(is_cut_off)
+    }
+
+    /// Returns the homes that are neither cut off nor excluded, if all other paths are cut off.
+    pub fn list_isolated_homes(&self) -> Vec<DrivePath> {
+        let volumes = self.status.iter().filter(|status| status.cut_off).flat_map(|status| &status.volumes);
+        volumes.filter(|it| !it.cut_off && !self.contains_path(&it.path)).map(|it| it.path.clone()).collect()
     }
 
     /// Fails if `path` is cut off. Its files would only delay the others, and so many failures would end the transfer.

@@ -16,8 +16,8 @@ async fn launch_drive_with_home() -> Result<(Fleet, User, User)> {
     Ok((fleet, office?, camp?))
 }
 
-async fn wait_until_home_is_cut_off(user: &User) -> Result<()> {
-    user.retry_script("meshdrive --json status | grep '\"available\":false'").await.map(drop)
+async fn wait_until_cut_off(user: &User) -> Result<()> {
+    user.retry_script("meshdrive --json status | grep '\"cut_off\":true'").await.map(drop)
 }
 
 #[tokio::test]
@@ -70,7 +70,7 @@ async fn transfers_of_the_root_go_on_without_a_home_and_a_move_into_it_loses_not
     )
     .await?;
     fleet.pause_sites(|site| site == HOME)?;
-    wait_until_home_is_cut_off(&ana).await?;
+    wait_until_cut_off(&ana).await?;
 
     ana.run_script("echo edit > work/camp/plan; mv work/office/scans work/camp; meshdrive rm office/old").await?;
     let process = ana.spawn_command(SYNC)?;
@@ -115,6 +115,9 @@ async fn site_that_is_cut_off_synchronizes_its_home_within_the_root_after_a_rest
     fleet.pause_sites(|site| site != HOME)?;
     fleet.list_site_peers(HOME, PeerKind::Laptop).iter().try_for_each(|peer| peer.restart())?;
     ben.retry_script("echo new | meshdrive put --force - camp/new").await?;
+    wait_until_cut_off(&ben).await?;
+    ben.run_failing_script("meshdrive get -r / backup", 5).await?;
+    assert_eq!(ben.run_script("cat backup/camp/new backup/camp/plan").await?, "new\nfirst\n");
     ben.run_script("meshdrive rm camp/old; echo edit > work/office/memo; echo edit > work/camp/plan").await?;
     let process = ben.spawn_command("meshdrive sync work / > log 2> errors")?;
     ben.retry_script("meshdrive cat camp/plan | grep edit; grep new work/camp/new; [ ! -e work/camp/old ]").await?;

@@ -138,6 +138,7 @@ impl Node {
             site: own_peer.map(|peer| roster.get_site(peer).name.clone()).unwrap_or_default(),
             kind: self.directory.config.kind,
             ready,
+            cut_off: self.metadata_reader.is_scope_cut_off(Scope::HashShards),
             key_version: roster.key_version,
             roster_version: roster.version,
             stored_bytes: usage.retained_bytes + usage.cached_bytes,
@@ -182,10 +183,12 @@ impl Node {
         };
         let has_holders = count_hosts(roster.iterate_servers().filter(is_holder)) >= REPLICA_COUNT;
         let can_save = |shard| has_holders && !stalled_shards.contains(&shard) && !self.membership.is_removed();
+        let is_cut_off = self.metadata_reader.is_scope_cut_off(Scope::HashShards);
         let build_row = |volume: &Volume| VolumeStatus {
             path: volume.name.parse().unwrap_or_default(),
             site: volume.home.map(|home| roster.sites[usize::from(home.site.0)].name.clone()),
             available: volume.home.map_or(is_ready, |home| can_save(home.shard)),
+            cut_off: volume.home.map_or(is_cut_off, |_| self.metadata_reader.is_scope_cut_off(volume.get_scope())),
             key_version: volume.home.map(|home| self.membership.get_home_key_version(home.shard)),
             tolerated_failure_count: describe_volume(roster, volume).tolerated_failure_count,
             ..VolumeStatus::default()

@@ -27,6 +27,8 @@ pub struct TreeListing<'a> {
     root: &'a DrivePath,
     options: ReadOptions,
     is_excluded: PathFilter<'a>,
+    /// The subdirectories that are listed in place of `root`, if there are any.
+    fallback_directories: Vec<DrivePath>,
     /// Each directory precedes its own entries.
     pub entries: Vec<TreeEntry>,
     /// The paths at and below which entries may be missing, so that a file set with a part there may be incomplete.
@@ -41,9 +43,21 @@ impl<'a> TreeListing<'a> {
         options: ReadOptions,
         is_excluded: PathFilter<'a>,
     ) -> Self {
-        let mut listing = Self { drive, root, options, is_excluded, entries: Vec::new(), errors: Vec::new() };
+        let (fallback_directories, entries, errors) = Default::default();
+        let mut listing = Self { drive, root, options, is_excluded, fallback_directories, entries, errors };
         (listing.entries, listing.errors) = listing.list_entries().await;
         listing
+    }
+
+    /// If the root could not be listed, lists its subdirectories `directories` instead, and returns the root's errors.
+    pub async fn fall_back_to_directories(&mut self, directories: Vec<DrivePath>) -> Vec<ListingError> {
+        if directories.is_empty() || !self.is_failed(self.root) {
+            return Vec::new();
+        }
+        self.fallback_directories = directories;
+        let root_errors = std::mem::take(&mut self.errors);
+        (self.entries, self.errors) = self.list_entries().await;
+        root_errors
     }
 
     /// Returns whether `path` is at or below a failure. A home that is cut off then delays only the first listing.
@@ -54,10 +68,22 @@ impl<'a> TreeListing<'a> {
     async fn list_entries(&self) -> (Vec<TreeEntry>, Vec<ListingError>) {
         let failed_paths: HashSet<&str> = self.errors.iter().map(|failure| failure.path.as_str()).collect();
         let is_skipped = |path: &DrivePath| (self.is_excluded)(path) || failed_paths.contains(path.as_str());
-        let mut results = list_filtered_tree(self.drive, self.root.clone(), true, self.options, &is_skipped);
         let (mut entries, mut errors) = (Vec::new(), Vec::new());
-        while let Some(result) = results.next().await {
-            result.map_or_else(|error| errors.push(error), |listed| entries.push(listed));
+        let mut roots = Vec::from_iter(self.fallback_directories.is_empty().then(|| self.root.clone()));
+        for path in self.fallback_directories.iter().filter(|path| !is_skipped(path)) {
+            match self.drive.get_info(path, self.options).await {
+                Ok(info) => {
+                    roots.push(path.clone());
+                    entries.push(TreeEntry { path: path.clone(), entry: convert_version(info) });
+                }
+                Err(error) => errors.push(ListingError { path: path.to_string(), error }),
+            }
+        }
+        for root in roots {
+            let mut results = list_filtered_tree(self.drive, root, true, self.options, &is_skipped);
+            while let Some(result) = results.next().await {
+                result.map_or_else(|error| errors.push(error), |listed| entries.push(listed));
+            }
         }
         (entries, errors)
     }

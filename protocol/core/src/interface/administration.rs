@@ -152,6 +152,9 @@ pub struct Status {
     pub kind: PeerKind,
     /// Whether this peer has caught up, and can read and save outside the volumes with a home.
     pub ready: bool,
+    /// Whether calls outside those volumes fail at once, since this peer reaches only the servers of homes.
+    #[serde(default)]
+    pub cut_off: bool,
     /// The newest version of the drive key.
     pub key_version: u32,
     /// The newest roster version.

@@ -14,6 +14,9 @@ pub struct VolumeStatus {
     pub site: Option<String>,
     /// Whether this peer can save in it now. For a volume with a home, that is independent of `ready`.
     pub available: bool,
+    /// Whether calls in it fail at once, since this peer reaches other servers but not its own. A catch-up does not set it.
+    #[serde(default)]
+    pub cut_off: bool,
     /// The newest version of the drive key that its home is known to use. A removal takes effect there with that key.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub key_version: Option<u32>,
