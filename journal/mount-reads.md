@@ -13,6 +13,9 @@ The figures here are single runs of `benchmarks/mount-reads.sh` with debug build
 | Prefetch: `cp -r` on the loopback, ms for each file | 11.5 to 14.5 | 7.8 to 9 |
 | `READDIRPLUS`: first `ls -l` of 1,000 files | 709 ms | 947 ms, and 623 ms for 2,000: the noise exceeds the gain |
 
+[Timed runs](../docs/mount-speed.md) of all changes together gave 610 to 789 ms for the first `ls -l` of 5,000 files, against 1,422 to 2,039. At that rate **20,000 files miss the goal of 1 s**; they were not timed.
+`cp -r` took 8 to 11 times as long as `get -r`.
+
 ## Listings
 
 A listing gives attributes only where a lookup would be answered from that listing: while no change of the directory can have been missed, and from 256 names. It only creates inodes. A path that has one, a directory and a
@@ -41,6 +44,10 @@ Only whole files earn a window, so a program that reads the thumbnails of photos
 **The goal of 1.5 times `get -r` is missed.** With the content on the peer, a file still takes three requests of the kernel and two to the peer, one after another, with 30 context switches.
 The mount used 3.1 ms of CPU time for each file and the peer 4.5. Both profiles are flat: in the mount, the records of base versions take 15%, context switches 13% and `/proc` about 4%; in the peer, database reads take 14%.
 `get -r` shares one request among 256 files. Only the two rejected options would approach that.
+
+**Lookups.** The timed runs took 3.4 ms a file. Counters showed why: each `open` waited for a lookup of its head at 3 servers, since a listing subscribes to nothing and the bulk fetch skips heads. The prefetch now subscribes to
+64 files with each lookup. For 1,000 files, lookups fell from 1,009 to 43 and requests from 3,167 to 270; one run of each with debug builds took 14.9 and 7.5 ms a file. A run with 6,000 files did not end within its 80 s.
+A laptop now drops the older half of its 4,096 subscriptions instead of all, which is unmeasured. A server keeps 8,192 for each laptop, for 2 minutes, so a longer copy makes those lookups again. A watch that covers listed files would remove them.
 
 **A wrong guess.** With 2 sites, `cp -r` behind Starlink took 11.5 ms for each file before any prefetch: both sites had replicas. The benchmark needs 8.
 

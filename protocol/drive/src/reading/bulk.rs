@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::TryStreamExt;
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use meshdrive_blocks::transfer::{MemoryReservation, SmallFile};
 use meshdrive_core::environment::Priority;
 use meshdrive_core::interface::{
@@ -97,7 +97,11 @@ impl Services {
 
     /// See [`meshdrive_core::interface::Drive::prefetch_files`].
     pub(crate) async fn cache_files(&self, files: &[FileRead], timeout: Duration) -> DriveResult<()> {
-        let fetched = self.fetch_files(files, timeout).await?;
+        // This subscribes a laptop to the files. Otherwise each `open` would wait for a lookup of its own.
+        let file_keys = Vec::from_iter(files.iter().take(MAX_BULK_READ_FILES).filter_map(|file| Some(file.file_id?.0)));
+        let (fetched, ()) =
+            join(self.fetch_files(files, timeout), self.metadata_reader.refresh_heads(&file_keys, timeout)).await;
+        let fetched = fetched?;
         let fetch_file = async |file| {
             let FetchedFile { version, info } = self.select_file(file, timeout).await?;
             let content = OpenContent::open(&self.block_service, &version, Priority::Interactive, timeout)?;

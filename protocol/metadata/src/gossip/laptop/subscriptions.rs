@@ -7,7 +7,7 @@ use meshdrive_core::ids::{FileKey, Slot};
 
 use super::attachments::ConnectionId;
 
-/// Bounds the memory for subscriptions at about 600 KB. Reaching it drops them all, which only costs lookups.
+/// Bounds the memory for subscriptions at about 600 KB. Reaching it drops the older half, which only costs lookups.
 const MAX_SUBSCRIPTIONS: usize = 4096;
 /// A subscription counts while this many connected servers have it, or all of them. One may be cut off from the drive.
 const MIN_SERVER_COUNT: usize = 2;
@@ -48,7 +48,9 @@ impl Subscriptions {
         let confirmed = slots.filter(|&(_, other)| other == slot).map(|(connection, _)| connection);
         let connections = confirmed.chain(pending.iter().copied()).collect();
         if self.0.len() >= MAX_SUBSCRIPTIONS {
-            self.0.clear();
+            let mut expiry_times = Vec::from_iter(self.0.values().map(|subscription| subscription.expiry_time));
+            let median_time = *expiry_times.select_nth_unstable(MAX_SUBSCRIPTIONS / 2).1;
+            self.0.retain(|_, subscription| subscription.expiry_time > median_time);
         }
         self.0.insert(file_key, Subscription { slot, expiry_time, connections });
     }
