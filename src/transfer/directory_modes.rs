@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail};
 use filetime::FileTime;
 use meshdrive_client::retry_write;
+use meshdrive_client::trees::is_volume_root;
 use meshdrive_core::interface::{Attributes, Drive, VersionInfo, WriteOptions};
 use meshdrive_core::path::DrivePath;
 use meshdrive_platform::{HAS_MODES, create_directory, read_umask, set_mode};
@@ -42,6 +43,9 @@ pub async fn upload_directory(
         Some(info) => info,
         None => retry_write(options.clone(), |options| session.drive.create_directory(remote_path, options)).await?,
     };
+    if is_volume_root(info.directory_id.as_deref()) {
+        return Ok(());
+    }
     if attributes.mode.is_some_and(|mode| mode != info.mode)
         || attributes.modified_ns.is_some_and(|time| time != info.modified_ns)
     {

@@ -46,6 +46,36 @@ async fn admin_creates_volumes_once_and_only_with_unused_names() -> Result<()> {
     Ok(())
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn tree_commands_keep_the_root_directory_of_a_volume() -> Result<()> {
+    let fleet = Fleet::launch_with_home(BINARY, FleetSpec::for_home(3)).await?;
+    let admin = &fleet.peers[0];
+    let run_command = async |arguments: &str| run_meshdrive(&admin.data_directory, arguments).await;
+    let local_directory = tempfile::tempdir()?;
+    let local_path = local_directory.path().display();
+    std::fs::write(local_directory.path().join("plan"), "text")?;
+    run_command("volume create archive").await?;
+    run_command(&format!("put -r {local_path} archive")).await?;
+    run_command(&format!("put -r {local_path} tree")).await?;
+    run_command("mv -T tree camp").await?;
+    assert_eq!(run_command("cat camp/plan").await?, "text");
+
+    let restored_time = jiff::Timestamp::now();
+    run_command("rm archive/plan").await?;
+    run_command("volume delete archive").await?;
+    for arguments in ["ls archive", "log archive/plan"] {
+        assert_error_contains(run_command(arguments).await, "does not exist");
+    }
+    run_command("volume create later").await?;
+    run_command("cp camp/plan later/plan").await?;
+    run_command(&format!("restore -r / --at {restored_time}")).await?;
+    assert_eq!(run_command("ls later").await?, "");
+
+    run_command(&format!("put -r --delete --force {local_path} /")).await?;
+    assert_eq!(run_command("ls camp").await?, "");
+    Ok(())
+}
+
 async fn save_until_ok(peer: &Peer, path: &str) -> Result<Version> {
     let save_file = || peer.client.create(path, path.to_owned()).with_idempotency_key(path).into_future();
     retry_until_ok(TIMEOUT, save_file).await

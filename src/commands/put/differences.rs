@@ -6,6 +6,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
+use meshdrive_client::trees::is_volume_root;
 use meshdrive_core::interface::{FileKind, ReadOptions};
 use meshdrive_core::path::DrivePath;
 use meshdrive_platform::{escape_name, unescape_name};
@@ -167,7 +168,9 @@ impl Differences {
             Vec::from_iter(locals.iter().flat_map(|local| [&local.path, &local.drive_spelling]).cloned());
         recorded_paths.dedup();
         let is_blocking = parent.is_blocking || is_replaced;
-        self.extra_entries.push(ExtraEntry { path: path.clone(), kind: entry.kind, recorded_paths, is_blocking });
+        if is_blocking || !is_volume_root(entry.directory_id.as_deref()) {
+            self.extra_entries.push(ExtraEntry { path: path.clone(), kind: entry.kind, recorded_paths, is_blocking });
+        }
         DirectoryPair { remote_path: path.clone(), locals, is_blocking }
     }
 }

@@ -67,9 +67,14 @@ impl TreeMarks {
     }
 }
 
+/// Returns whether `directory_id` is that of a volume's root directory, which no tree operation changes or removes.
+pub fn is_volume_root(directory_id: Option<&str>) -> bool {
+    directory_id.and_then(|id| id.parse().ok()).is_some_and(DirectoryId::is_volume_root)
+}
+
 /// Refuses the deletion of the tree at `root` before it begins, if that is a volume.
 pub fn check_deletable(root: &VersionInfo) -> DriveResult<()> {
-    match root.directory_id.as_ref().and_then(|id| id.parse().ok()).is_some_and(DirectoryId::is_volume_root) {
+    match is_volume_root(root.directory_id.as_deref()) {
         true => Err(DriveError::InvalidRequest(format!(
             "{:?} is a volume; delete its entries, and then run `meshdrive volume delete`",
             root.path.as_str()

@@ -25,7 +25,7 @@ pub use self::changes::{stream_history, walk_changes};
 pub use self::comparison::hash_content;
 pub use self::conflicts::{OpenConflict, list_conflicts};
 pub use self::copies::{CopiedUnit, CopyOptions, CopyUnit, TreeCopy};
-pub use self::marks::{TreeMarks, check_deletable};
+pub use self::marks::{TreeMarks, check_deletable, is_volume_root};
 pub use self::plans::{TreeAction, TreeChange, TreePlan};
 pub use self::restores::{plan_deletion, plan_restore};
 pub use self::search::{describe_omission, search_tree, walk_names};

@@ -14,7 +14,7 @@ use crate::trees::comparison::{has_same_attributes, is_encrypted_again};
 use crate::trees::file_sets::is_main_part;
 use crate::trees::plans::DirectoryIds;
 use crate::trees::walk::visit_concurrently;
-use crate::trees::{Baseline, TreeChange, TreePlan, check_deletable, list_tree};
+use crate::trees::{Baseline, TreeChange, TreePlan, check_deletable, is_volume_root, list_tree};
 
 const MAX_CONCURRENT_COMPARISONS: usize = 32;
 
@@ -232,6 +232,7 @@ fn compare_entries(mut pair: EntryPair, baseline: &Baseline, findings: &mut Vec<
                 _ => Some(Finding::Change(build_change())),
             });
         }
+        (None, _) if is_volume_root(pair.directory_id.as_deref()) => {}
         (past, current) => {
             let deletion = current.map(|current| TreeChange::build_deletion(pair.path.clone(), current));
             let restore = past.map(|past| TreeChange::build_restore(pair.path.clone(), past, None));

@@ -180,7 +180,10 @@ impl MetadataReader {
             let coverage = self.refresh_file(file_key, read).await?;
             if std::mem::take(&mut is_first_attempt) {
                 self.visibility_filter.fetch_acknowledged_head(file_key, read).await;
-                read.policy.min_version = self.visibility_filter.get_min_version(file_key, read);
+                // The root entry of a deleted volume is absent, although this peer may have delivered it.
+                if !self.context.is_deleted_volume(file_key) {
+                    read.policy.min_version = self.visibility_filter.get_min_version(file_key, read);
+                }
             }
             if let ControlFlow::Break(result) = self.attempt_read(file_key, coverage, read).await {
                 return result;

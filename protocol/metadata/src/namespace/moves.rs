@@ -50,8 +50,8 @@ impl Namespace {
             ..defaults
         };
         self.check_write(&from, options.timeout).await?;
-        self.check_volume_write(&to, options.timeout).await?;
         self.check_same_volume(&from, &to)?;
+        self.check_volume_write(&to, options.timeout).await?;
         let (mut deadline, mut creation) = (None, DirectoryCreation::Awaited);
         if let Some(paths) = self.claim_move(&from, &to, options.timeout).await
             && let Ok(Some((source, destination))) =
