@@ -5,6 +5,7 @@ use std::time::Duration;
 use anyhow::Result;
 use clap::Subcommand;
 use meshdrive_core::interface::{Administration, NewVolume, VolumeInfo, VolumeSettings};
+use meshdrive_core::path::{DrivePath, PathError};
 use serde_json::json;
 
 use super::administration::retry_change;
@@ -48,8 +49,10 @@ pub enum VolumeCommand {
 }
 
 /// Accepts a volume's path too, such as `/camp/`.
-fn parse_volume_name(text: &str) -> Result<String, std::convert::Infallible> {
-    Ok(text.trim_matches('/').to_owned())
+fn parse_volume_name(text: &str) -> Result<String, PathError> {
+    let name = text.trim_matches('/');
+    DrivePath::ROOT.join(name)?;
+    Ok(name.to_owned())
 }
 
 pub async fn run_volume_command(session: &Session, command: VolumeCommand) -> Result<()> {

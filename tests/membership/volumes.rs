@@ -35,6 +35,7 @@ async fn admin_creates_volumes_once_and_only_with_unused_names() -> Result<()> {
         (admin, "create other --home nowhere", "has no site"),
         (admin, "set archive --home camp", "created without a home"),
         (admin, "delete camp", "is not empty"),
+        (admin, "delete ..", "invalid path component"),
         (laptop, "create other", "admin"),
     ] {
         assert_error_contains(run_volume_command(peer, arguments).await, expected);
