@@ -20,7 +20,7 @@ use crate::arguments::STANDARD_STREAM;
 const BLOCK_BYTES: u64 = 1 << 20;
 /// How many blocks are read ahead of the connection.
 const READ_AHEAD_BLOCKS: usize = 2;
-/// A file of up to this length is hashed when it is opened, and its body is read from the page cache on the calling
+/// A file of up to this length is read into the page cache when it is opened, and later reads run on the calling
 /// thread. Each change of threads would cost more than the read.
 const MAX_SHORT_BYTES: u64 = 64 << 10;
 
@@ -49,7 +49,7 @@ impl LocalContent {
         let open = move || {
             let content = if is_symlink { Self::open_symlink(&owned_path) } else { Self::open_file(&owned_path) };
             // After a failure, `compute_hash` reads the file again and reports it.
-            content.inspect(|content| _ = content.is_short().then(|| content.read_blocks(|_| Ok(()))))
+            content.inspect(|content| _ = content.is_short().then(|| content.read_bytes()))
         };
         let content = tokio::task::spawn_blocking(open).await?.with_context(|| describe_failure(path))?;
         Ok(Self { path: path.to_owned(), ..content })
@@ -118,6 +118,9 @@ impl LocalContent {
     pub async fn compute_hash(&self) -> Result<blake3::Hash> {
         if let Some(hash) = self.content_hash.get() {
             return Ok(*hash);
+        }
+        if self.is_short() {
+            return self.read_blocks(|_| Ok(())).with_context(|| describe_failure(&self.path));
         }
         let content = self.clone();
         let hash_content = move || {

@@ -118,12 +118,12 @@ async fn one_of_two_concurrent_appends_with_one_key_is_saved() -> Result<()> {
     });
     let results = join_all(appends).await;
     let content = String::from_utf8(read_latest(&drives[0], "log").await?)?;
-    assert_eq!(content.lines().count(), KEY_COUNT);
     for (index, result) in results.iter().enumerate() {
         let is_saved = content.contains(&format_line(index));
         let is_refused = matches!(result, Err(DriveError::IdempotencyKeyReused(_)));
         assert_eq!((result.is_ok(), is_refused), (is_saved, !is_saved), "append {index}: {result:?}");
     }
+    assert_eq!(content.lines().count(), KEY_COUNT);
     Ok(())
 }
 
