@@ -76,3 +76,11 @@ Of the first 139 home schedules, 3 failed, so they begin at `FIRST_HOME_SEED`, o
 | 1000003776 | A wiped server whose roster lacked a volume's row answered a `local` read in that volume with version 0. |
 | 1000001556 | After a power failure in a cut-off home, a server could not save there: the home's root entry is in a shard whose epoch it had not checked. |
 | 1000000520 | The same for a laptop, which probably had never stored the root entry. |
+
+## Found by a tester
+
+| Finding | Cause and change |
+| --- | --- |
+| `sync` overwrote the only copy of a rolled-back version. | Its peer had uploaded the content into the history, which made the copy dispensable. In a recovered home only the newest version decides that now. The tester's script passed twice; CI has no such test. |
+| `volume set --wait` hung after a rollback. | By reading: the restored version has one copy, and no server can copy it, since its record is lost. Such versions no longer count as a deficit. |
+| `mv` into a home returned before the content was there. | The source's holders give the first receipts. Such a head now starts a pass, and `volume set --wait` waits for it. One move of 49 MiB took 171 MiB of the site's downlink, which is not solved. |

@@ -1,6 +1,7 @@
 //! What the servers report about the content of each home.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use meshdrive_core::ids::VolumeId;
@@ -45,7 +46,9 @@ impl Repair {
     pub fn list_own_home_reports(&self) -> BTreeMap<VolumeId, HomeReport> {
         let (view, now_ns) = (self.build_view(), self.environment.runtime.get_wall_time_ns());
         let last_pass = self.replica_reports.last_pass.lock();
-        let last_pass = last_pass.as_ref().filter(|pass| pass.view == view).map(|pass| &pass.report);
+        let late_save_count = self.replica_reports.late_save_count.load(Ordering::SeqCst);
+        let last_pass = last_pass.as_ref().filter(|pass| pass.view == view && pass.late_save_count == late_save_count);
+        let last_pass = last_pass.map(|pass| &pass.report);
         let homes = view.homes.iter().filter(|(_, home)| home.is_maintained());
         let reports = homes.map(|(&volume, home)| {
             let (single_site_bytes, oldest_ns) = match home.is_local {

@@ -92,6 +92,15 @@ impl Repair {
             && self.environment.database.get(OFF_SITE_VERSIONS, &encode_key(file_key, version)).is_some()
     }
 
+    /// Returns whether `version` of `file_key` is stored here, and is from before a recovery of its home.
+    pub(crate) fn predates_home_recovery(&self, file_key: FileKey, version: Version) -> bool {
+        let roster = self.roster.get_roster();
+        let shard = roster.get_directory_shard(file_key.directory);
+        let load_version = || self.load_off_site_version(file_key, version + 1);
+        roster.merge_generations.iter().any(|&(merged_shard, _)| merged_shard == shard)
+            && load_version().is_some_and(|it| it.entry.version == version && roster.predates_lossy_recovery(&it.entry))
+    }
+
     /// Deletes in `batch` the stored versions of `file_key` up to `last_version`, down to one whose tree is still held.
     pub(crate) fn delete_off_site_versions(&self, file_key: FileKey, last_version: Version, batch: &mut WriteBatch) {
         let mut end = last_version.saturating_add(1);

@@ -110,7 +110,11 @@ impl Repair {
         if contents.any(|content| {
             let mut content = content.clone();
             head.resolve_holders(&mut content, &self.roster.get_roster());
-            view.lacks_replicas(&content.holders, ServerView::is_confirmed)
+            // A copy into a home can be saved with the receipts of its source's holders.
+            let lacks_home_copy = view.get_home(file_key).is_some_and(|home| {
+                home.has_quorum && content.count_replicas(|holder| home.servers.contains(&holder.peer)) == 0
+            });
+            (lacks_home_copy || view.lacks_replicas(&content.holders, ServerView::is_confirmed))
                 && self.block_service.get_reference(file_key, content.root).is_some()
         }) {
             self.replica_reports.late_save_count.fetch_add(1, Ordering::SeqCst);
@@ -435,9 +439,14 @@ impl Repair {
 
     fn count_deficits(&self, evaluated: &EvaluatedReference, view: &ServerView, report: &mut PassReport) {
         let (file_key, holders) = (evaluated.reference.file_key, &evaluated.state.holders);
-        let has_deficit = view.has_deficit(file_key, holders) && !evaluated.state.has_expired_elsewhere(view);
-        report.under_replicated_count += u64::from(has_deficit);
         let home = view.get_home(file_key);
+        // No server can copy a version of a destroyed home that has lost a stripe, or its record in the history.
+        let is_lost = home.is_some()
+            && (count_replicas(holders, |holder| view.servers.contains_key(&holder.peer)) == 0
+                || !evaluated.is_newest && self.predates_home_recovery(file_key, evaluated.state.version));
+        let has_deficit =
+            view.has_deficit(file_key, holders) && !is_lost && !evaluated.state.has_expired_elsewhere(view);
+        report.under_replicated_count += u64::from(has_deficit);
         if let Some(volume) = file_key.directory.get_volume_id().filter(|_| home.is_some() && has_deficit) {
             *report.incomplete_counts.entry(volume).or_default() += u64::from(view.lacks_sites(file_key, holders));
         }

@@ -64,8 +64,9 @@ impl Resaver {
             Some(restored) => {
                 let content = OpenContent::open(&self.block_service, restored, Priority::Bulk, STEP_TIMEOUT);
                 let mut part = build_part(path, base_etag, restored, content.as_ref());
-                // The restored version was not undone.
-                part.attributes.original = None;
+                // The rollback supersedes no later version, even if a peer has uploaded its content since the plan.
+                let original = part.attributes.original.take();
+                part.attributes.original = original.map(|it| it.with_unread_version(newest.entry.version).into());
                 part
             }
             None => FileSetPart {

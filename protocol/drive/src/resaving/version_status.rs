@@ -20,8 +20,12 @@ impl Resaver {
     pub(super) async fn find_local_status(&self, version: VersionRef) -> Option<VersionStatus> {
         let (file_key, log) = (version.file_id.0, LogId::File(version.file_id.0));
         self.check_verified(file_key.directory).ok()?;
-        let entries = self.heads.get_head(log)?.entry.clone().into_iter();
-        for entry in entries.chain(self.metadata_reader.list_held_entries(file_key)) {
+        let newest_entry = self.heads.get_head(log)?.entry.clone();
+        let is_rolled_back = |past: &FileVersion| {
+            let open_newest = || self.namespace.open_version(file_key, newest_entry.clone()?).ok();
+            self.predates_home_recovery(past) && !open_newest().is_some_and(|it| it.supersedes(past.get_reference()))
+        };
+        for entry in newest_entry.clone().into_iter().chain(self.metadata_reader.list_held_entries(file_key)) {
             let Ok(later) = self.namespace.open_version(file_key, entry) else { continue };
             let is_readable = async || match &later.entry.content {
                 Some(content) => {
@@ -31,7 +35,7 @@ impl Resaver {
                 }
                 None => true,
             };
-            if later.supersedes(version) && is_readable().await {
+            if later.supersedes(version) && !is_rolled_back(&later) && is_readable().await {
                 return later.find_status(version);
             }
         }
@@ -76,7 +80,8 @@ impl Resaver {
         if !matches!(result, Ok(true)) {
             let numbers = number..=(newest.entry.version - 1).min(number + MAX_SUCCESSOR_COUNT);
             for past in self.namespace.read_past_versions(file_key, numbers, timeout).await? {
-                if is_successor(&past) {
+                let is_rolled_back = self.predates_home_recovery(&past) && !newest.supersedes(past.get_reference());
+                if is_successor(&past) && !is_rolled_back {
                     match self.is_served(&past, timeout).await {
                         Ok(true) => return Ok(true),
                         other => result = result.and(other),
@@ -120,6 +125,14 @@ impl Resaver {
             ))),
             None => Ok(false),
         }
+    }
+
+    /// Returns whether a rollback may have replaced `version`. No user has chosen that, so a copy in the history, which
+    /// expires, does not make a local copy dispensable.
+    fn predates_home_recovery(&self, version: &FileVersion) -> bool {
+        let roster = self.roster.get_roster();
+        roster.predates_lossy_recovery(&version.entry)
+            && roster.get_home_site(roster.get_directory_shard(version.file_key.directory)).is_some()
     }
 
     /// Returns whether the drive has expired or purged `version`.
