@@ -74,11 +74,11 @@ export class Listing {
     const { path, search, at, deleted } = this.route;
     if (search) {
       /** @type {SearchResult} */
-      const { entries, truncated, omitted_volumes: omitted } = await callApi(
-        "GET",
-        buildUrl("/v1/trees", path, { pattern: search, at, deleted }),
-        { signal },
-      );
+      const {
+        entries,
+        truncated,
+        omitted_volumes: omitted,
+      } = await callApi("GET", buildUrl("/v1/trees", path, { pattern: search, at, deleted }), { signal });
       [this.entries, this.isTruncated, this.omittedVolumes] = [entries, truncated, omitted ?? []];
       return false;
     }
