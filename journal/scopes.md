@@ -45,3 +45,9 @@ across a volume's root, and a query adds the volumes. Stale totals of an omitted
 ## Not measured
 
 The idle cost with 30 homes, and the load of many laptops' starts on slow sites. The tests have 9 homes, of which 3 are cut off.
+
+## A lost wake-up
+
+`cut_off_home_works_with_two_of_five_servers_down_and_after_restarts` failed in 4 of 7 runs: the first event stream of a wiped laptop was refused after 10 s. A dump at that
+timeout showed all three sessions continuous, so the condition had become true without a notification. Waiters woke only if a session's cursor changed. The laptop's roster probably named the
+home only after the reply that had synced it. They now also wake when a feed becomes continuous. My first guess, that a gap had ended the watcher, was wrong.

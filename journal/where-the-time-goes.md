@@ -83,3 +83,5 @@ machine, at the writer's or the reader's site, where no quorum helps:
 
 The next question for the same fleet: do servers survive the loads that aborted them, what has become of the limits above, and what does a save cost
 in a home when 30 sites read it? One machine can run neither 120 servers nor 30 sites of 4 with their laptops at a useful speed.
+
+That run has not been made.

@@ -183,6 +183,11 @@ impl Attachments {
         self.iterate_connected().any(|attachment| attachment.is_continuous(scope) && attachment.has_tree(tree))
     }
 
+    /// Returns the number of pairs of a session and a scope in which no change is missing.
+    pub fn count_continuous_feeds(&self) -> usize {
+        self.servers.values().flat_map(|it| it.feeds.values()).filter(|feed| feed.is_continuous).count()
+    }
+
     /// Returns whether a server may hold a poll without `tree`, although another still has it from an earlier stream.
     pub fn has_poll_without(&self, tree: Option<DirectoryId>) -> bool {
         self.servers.values().any(|attachment| attachment.is_claimed && !attachment.has_tree(tree))

@@ -175,10 +175,12 @@ impl Poller {
             |it: SessionCursor| (it.session_id, it.shard_count, it.unsynced_shard_count, it.completed_request_sum);
         let is_session_unchanged = poll.may_hold && poll.cursor.map(get_state) == Some(get_state(reply.cursor));
         let mut attachments = self.attachments.lock();
+        let feed_count = attachments.count_continuous_feeds();
         let Delivery { changes, gaps } = attachments.record_reply(&roster, server, (poll, reply), isolated_scopes);
         gaps.iter().for_each(|&scope| self.feed.end_scope_streams(&roster, scope));
         changes.iter().for_each(|change| self.feed.push_change(change));
-        if !gaps.is_empty() || !is_session_unchanged {
+        // A home's feed can begin in an unchanged session, if this laptop's roster has only just named that home.
+        if !gaps.is_empty() || !is_session_unchanged || attachments.count_continuous_feeds() > feed_count {
             self.session_changes.notify(usize::MAX);
         }
         Ok(())
