@@ -126,4 +126,4 @@ Model-run independent testers noted these at the named builds. Later commits may
 
 `upload_survives_an_outage_and_the_crashes_of_both_ends_of_its_site_tunnel` requires fewer than 1.3 copies. At d05356d, on a loaded machine, it sent about 1.45 once and passed twice.
 The same load on release builds sent 1.22 and 2.57, against 1.11 and 1.16 at dbd171a. Streamed saves, which its files of 5 MB now are, are the first suspect.
-It is not fixed. The test no longer checks the copies, since a failure in 2 of 5 runs cannot be an expected one.
+It is not fixed. `tests/known_issues/cases/interrupted_upload_repeats_bytes.py` has that load and limit as an expected failure, and the cluster test checks only that every file is saved.

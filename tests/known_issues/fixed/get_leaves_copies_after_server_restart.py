@@ -46,4 +46,4 @@ def check_case(drive):
     return True, "no copies in 6 rounds"
 
 
-run_case(check_case, 280)
+run_case(check_case, 150)
