@@ -13,6 +13,8 @@ import tempfile
 import time
 from pathlib import Path
 
+from probes import get_percentile, measure_probe
+
 ROOT = Path(__file__).resolve().parent.parent
 parser = argparse.ArgumentParser(description=__doc__)
 parser.add_argument("binary", nargs="?", default=ROOT / "target/release/meshdrive", type=os.path.abspath)
@@ -24,8 +26,6 @@ if "MESHDRIVE_CLUSTER_DIR" not in os.environ:
     fleet = "--profile field --sites 6 --servers 18 --laptops 12".split()
     command = [options.testbed, "scenario", "--binary", options.binary, *fleet, "run", sys.executable, __file__]
     os.execv(options.testbed, [*command, *sys.argv[1:]])
-sys.path.insert(0, str(ROOT / "tests/known_issues/fixtures"))
-from api_harness import UnixConnection, read_response  # noqa: E402
 
 FILE_BYTES = 4096
 PROBE_INTERVAL_SECONDS = 0.2
@@ -40,21 +40,6 @@ ROWS = {
 }
 
 
-def send_request(peer, method, target, body=None):
-    connection = UnixConnection(Path(os.environ["MESHDRIVE_CLUSTER_DIR"], peer, "api.sock"), 60)
-    connection.request(method, target, body)
-    return read_response(connection)
-
-
-def measure_probe(writer, reader, path, start_time):
-    """Returns the ms from `start_time` until `reader` has the saved bytes, or infinity after a failure."""
-    time.sleep(max(0, start_time - time.monotonic()))
-    content = os.urandom(FILE_BYTES)
-    is_saved = send_request(writer, "PUT", f"/v1/files/{path}", content).is_success
-    is_read = is_saved and send_request(reader, "GET", f"/v1/files/{path}?min_version=1").body == content
-    return (time.monotonic() - start_time) * 1000 if is_read else float("inf")
-
-
 def measure_phase(phase, seconds):
     """Returns the sorted durations of each row's probes."""
     start_time, probe_count = time.monotonic(), int(seconds / PROBE_INTERVAL_SECONDS)
@@ -63,12 +48,9 @@ def measure_phase(phase, seconds):
         for index in range(probe_count):
             for row_index, (name, peers) in enumerate(ROWS.items()):
                 probe_time = start_time + (index + row_index / len(ROWS)) * PROBE_INTERVAL_SECONDS
-                probes[name].append(executor.submit(measure_probe, *peers, f"office/{row_index}/{phase}-{index}", probe_time))
+                path = f"office/{row_index}/{phase}-{index}"
+                probes[name].append(executor.submit(measure_probe, *peers, path, FILE_BYTES, probe_time))
     return {name: sorted(probe.result() for probe in row) for name, row in probes.items()}
-
-
-def get_percentile(durations, percent):
-    return durations[len(durations) * percent // 100]
 
 
 with tempfile.TemporaryDirectory() as directory:

@@ -1,7 +1,8 @@
 #!/bin/bash
 # Measures one binary against the speed goals in docs/performance.md, and prints one line for each. It needs root and jq.
 # Usage: benchmarks/goals.sh [BINARY [STAGE...]]    where a stage is headline, faults, kinds, homes, loaded, events or tree
-# SEED seeds the load. The logs of a run that fails or panics are kept, in a directory that its line names.
+# SEED seeds the load, and ROWS is a regular expression that selects rows by name.
+# The logs of a run that fails or panics are kept, in a directory that its line names.
 # The load generator is always this tree's release build. The fleets run one at a time, and need 32 cores.
 set -euo pipefail
 
@@ -28,6 +29,7 @@ run_testbed() {
 
 # Prints the p50 and p99 of save-to-read in ms for the groups that match $2. A null is a failed save or read.
 run_bench() {
+    [[ $1 =~ ${ROWS:-.} ]] || return 0
     run_testbed "$1" bench --json "$1.json" --warmup 3s "${@:3}"
     [ ! -s "$1.json" ] || jq --raw-output --arg name "$1" --arg pattern "$2" '
         def round_ms: if . then round else . end;
@@ -61,7 +63,7 @@ run_faults_stage() {
     run_bench lost-site during "${sites[@]}" --servers 6 --files 300 --size 64KiB --duration 15s --workload creates \
         --fault kill --victims server-0
     run_bench removal during "${small_files[@]}" --workload creates --fault remove --victims laptop-0
-    grep 'the removal of' removal.log || true
+    grep --no-messages 'the removal of' removal.log || true
 }
 
 run_kinds_stage() {

@@ -2,7 +2,7 @@
 # Runs the fault test of 24 peers on `field` with few cores, and prints the checker's verdict. It needs root.
 # Usage: benchmarks/starved-faults.sh BINARY SEED [ARGUMENT...]    where the arguments are those of `faults`
 # CORES is the list for taskset. TESTBED names the load generator, by default this tree's release build.
-# The faults are those that existed when journal/bug-k59-old-fault-seeds.md was written, so a seed has that schedule.
+# The faults are those that existed when journal/bugs/k59-old-fault-seeds.md was written, so a seed has that schedule.
 set -euo pipefail
 
 testbed=${TESTBED:-$(dirname "$0")/../target/release/meshdrive-testbed}

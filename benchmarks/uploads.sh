@@ -1,7 +1,7 @@
 #!/bin/bash
 # Measures uploads over limited uplinks with one binary, and prints a table. It needs root, and takes under 4 minutes.
 # Usage: benchmarks/uploads.sh [BINARY [PATTERN]]    where PATTERN is a regular expression that selects rows by name
-# All rows run at once, each on its own emulated WAN. docs/performance.md explains the columns and their goals.
+# All rows run at once, each on its own emulated WAN. journal/earlier-figures.md explains the columns and their goals.
 # SEED seeds the content and the packet loss. TESTBED is the load generator; the default is this tree's release build.
 set -euo pipefail
 

@@ -30,3 +30,6 @@ groups:
       - alert: MeshdriveSavesSlow
         expr: histogram_quantile(0.99, rate(meshdrive_save_duration_seconds_bucket{size="small"}[15m])) > 2.5
         for: 30m
+      # `meshdrive status` on an admin's peer has the paths, and the command that undoes it.
+      - alert: MeshdriveMassChange
+        expr: max(meshdrive_mass_changes) > 0

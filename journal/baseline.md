@@ -43,7 +43,7 @@ On `fibre` the median server used 25% of a core and peaked at 129 MB; the median
 
 ## Later comparisons
 
-docs/performance.md has 7d828d2 against `baseline`, on the development machine. This is the earlier comparison, on a machine that ran
+journal/earlier-figures.md has 7d828d2 against `baseline`, on the development machine. This is the earlier comparison, on a machine that ran
 nothing else. Its host withheld CPU time during the third pair.
 
 | Figure | Goal | Floor | Commit 76b87ab | `baseline` |

@@ -1,7 +1,7 @@
 # Budgets for replication chains
 
 A holder answers a `StoreRequest` after the rest of its chain has. Requests that wait in this way filled the 32 MiB of each
-connection, and the forwards waited behind them, in a cycle. The [first fix](bugs-swarm.md) gave each sender 12 MiB for each
+connection, and the forwards waited behind them, in a cycle. The [first fix](bugs/early-swarm.md) gave each sender 12 MiB for each
 receiver and chain position. It copied two of the transport's constants, and did not bound a link that several senders share.
 
 ## Reproduction through a relay
@@ -68,7 +68,7 @@ files of 4 MB in 4 KiB chunks at once:
 ## Open
 
 - On such a machine a late ping cancels every queued chunk to that holder, thousands of times in a run. That caused
-  the remaining failures, and is [fixed](bug-k56-uploads-on-starved-cpu.md).
+  the remaining failures, and is [fixed](bugs/k56-uploads-on-starved-cpu.md).
 - A relay holds one link's budget while it waits for the same budget of the next. A ring of relays could therefore block until
   its callers time out. This is from reading the code. A budget for each remaining hop would exclude it.
 - Proxy and neighbour fetches also wait for other fetches, and still share one budget for each priority. They end after 120 s.

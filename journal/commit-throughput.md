@@ -2,7 +2,7 @@
 
 The goal is 5,000 saves of 4 KiB a second with 12 peers on loopback. The 6 servers, the 6 laptops and the load generator
 share one 32-vCPU machine, so the limit is total CPU time. A save cost about 10 ms, and the drive saturated at 2,500 to
-3,000 a second. docs/performance.md has the current figure.
+3,000 a second. journal/earlier-figures.md has a later figure.
 
 ```sh
 meshdrive-testbed bench --workload creates --size 4KiB --read-percent 1 --files 100 --warmup 1s --rate RATE --duration TIME

@@ -63,3 +63,36 @@ Single runs on a shared machine unless stated.
    2.0 times its bound to 1.18, measured together with step 7 and the end of hedges on a moving queue.
 7. **One acknowledgement for 10 packets** instead of 2, still within 4 ms. It changed no fan-out time (Starlink 1.21 without and
    1.25 with). The most bytes into a site fell from 1.17 to 1.12 copies.
+
+## Published figures
+
+These were in `docs/design/network.md` until 5aff9559, and were not measured again.
+
+```sh
+cargo run --release -p meshdrive-net --example transport_benchmark -- SCENARIO   # as root
+```
+
+The links are emulated, and each peer is one thread. Each figure is from one run on 12 cores of a shared 32-core AMD EPYC
+virtual machine.
+
+| Scenario | Case | Result |
+| --- | --- | --- |
+| `latency` | Request of 100 B / 64 KiB / 1 MiB, 60 ms round trip, 1 Gbit/s, p50 | 61.1 / 61.5 / 70.1 ms |
+| | The same from laptop to laptop, through 2 relays | 61.2 / 61.6 / 71.7 ms |
+| `failover` | First request after the gateway pauses, p50 | 85 ms |
+| | First request after the destination restarts, p50 | 157 ms |
+| `loss` | Starlink, 65 ms round trip, p99.5 | 146 ms |
+| `loopback` | 1 MiB requests; 100 B requests with 256 in flight, which the batching delay bounds | 1,240 MB/s; 12,300 a second |
+| `idle` | Server with 119 connections | 12 MiB, 0.2% of a core |
+| | Laptop with 4 connections, both ends' memory | 0.4 MiB, 0.007% of a core |
+
+`contention` saturates a site's uplink and times control requests from another peer of that site:
+
+| Uplink | Idle round trip, ms | 1 upload, Mbit/s | Control p50 / p90, ms | 16 uploads, Mbit/s | Control p50 / p90, ms |
+| --- | --- | --- | --- | --- | --- |
+| Fibre, 1,000 Mbit/s | 40 | 924 | 51 / 65 | 941 | 66 / 73 |
+| Starlink, 15 | 65 | 13.6 | 73 / 86 | 13.7 | 74 / 87 |
+| LTE, 10 | 90 | 9.2 | 99 / 112 | 9.1 | 98 / 112 |
+| Geostationary, 3 | 670 | 2.6 | 694 / 756 | 2.7 | 690 / 761 |
+
+After a [link probe](link-probes.md) had changed a site's class, moving the acceptors took 3 s among 10 sites at 60 ms, and 35 s where some were behind geostationary links.

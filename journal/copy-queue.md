@@ -19,4 +19,4 @@ Permits now follow the drive's chunk size, and senders request 4 times as many c
 every chunk size was not built: with 1 MiB chunks the old bound already fills a link, and more would queue in front of reads.
 
 This change was not timed alone, and the diagnosis was incomplete: the sources' bound of 8 replies also allowed only about 1 MB/s
-([bugs-swarm.md](bugs-swarm.md)).
+([bugs/early-swarm.md](bugs/early-swarm.md)).

@@ -1,6 +1,6 @@
 # Sparing slow sites the records that they do not use
 
-**Removed before its release**: see [the bug](bug-deferred-heads-hide-files.md). The rest describes the removed design.
+**Removed before its release**: see [the bug](bugs/deferred-heads-hide-files.md). The rest describes the removed design.
 
 ## Problem
 
@@ -102,7 +102,7 @@ database writes was not measured. A well-connected server still fetches every re
 
 With a temporary patch that made one site slow and listed at any number of heads, 11 of 5,000 schedules did not recover, and 12 with the listing off. Each had a demoted writer's
 call that did not end. An upload now ends when its peer learns that it has lost the writer role, and those 11 seeds pass. Of 6,000 further
-schedules, seed 20461 violated `TransactionsAreAtomic` on a well-connected server, [for another reason](bugs-gossip.md#a-pin-served-half-of-a-file-set).
+schedules, seed 20461 violated `TransactionsAreAtomic` on a well-connected server, [for another reason](bugs/early-gossip.md#a-pin-served-half-of-a-file-set).
 
 ## Left open
 

@@ -109,3 +109,30 @@ reduce. The 19 pairs above were not run again after this change. Each moved stre
 - A gateway that has restarted does not know which version of an unstriped file it has, and is sent up to 4 MiB of it again, once.
 - A moved stretch under 8 KiB is not found, while rsync finds blocks of the square root of the file's length.
 - The first append, patch or move after a removal keeps the whole file on the writer until it is encrypted again.
+
+## Published figures
+
+These were in `docs/design/deltas.md` until 5aff9559, and were not measured again.
+
+Bytes that reach a peer with the previous version, against `rsync -z --no-whole-file`, for files that GDAL, laspy, sqlite3, LibreOffice and
+Python made from synthetic data. No pair exceeds rsync. [The journal](deltas.md) has every pair and the method.
+
+| Edit | File | rsync | meshdrive |
+| --- | ---: | ---: | ---: |
+| CSV, one more row | 18 MB | 27 KB | 2 KB |
+| GeoPackage, SQL update | 19 MB | 161 KB | 7 KB |
+| GeoPackage, export with one more feature | 19 MB | 6,036 KB | 532 KB |
+| LAS, classify ground | 23 MB | 8,460 KB | 315 KB |
+| LAZ, classify ground | 4 MB | 4,369 KB | 4,356 KB |
+| All 19 edits of survey files | 292 MB | 34.8 MB | 8.0 MB |
+| CSV, blocks of 28 KB in another order | 5 MB | 171 KB | 117 KB |
+| ZIP, 5 MB of random bytes prepended | 17 MB | 5,024 KB | 5,002 KB |
+| All 15 edits that reorder, convert or extend a file | 184 MB | 23.0 MB | 12.6 MB |
+
+On an emulated Starlink link, `put` of a 200 MB file with 6 changed bytes takes 0.66 to 0.78 s, and `get` at a fibre site then 0.25 to 0.29 s: 0.9 to
+1.05 s in all. Those are 9 edits in 3 runs on a 32-vCPU AMD EPYC VM, with the peers' state in memory.
+
+```sh
+TMPDIR=/dev/shm meshdrive-testbed scenario --profile field --sites 6 --servers 12 --laptops 2 \
+    run -- benchmarks/large-file.sh target/release/meshdrive 200 3
+```

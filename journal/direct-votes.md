@@ -74,7 +74,7 @@ Alone, in one run each of a development build on the shared machine with seed 1,
 before it) and 177 ms during the kill (166 before it).
 
 Then 96e54f1 and 89fa377 ran alternately, as release builds with seeds 1 to 3. The later commit also hedges reads past a small
-site's gateways ([bugs-swarm.md](bugs-swarm.md)). No save failed. Save-to-read p99 in ms:
+site's gateways ([bugs/early-swarm.md](bugs/early-swarm.md)). No save failed. Save-to-read p99 in ms:
 
 | Fleet and fault | Window | 96e54f1 | 89fa377 |
 | --- | --- | --- | --- |

@@ -31,7 +31,7 @@ transfers and index pages use the tree, where only delay counts.
 | First chains, 35 receivers, real size, 60 machines | 1.07 | 0.95 |
 | The same, 1,500 receivers, scaled | 1.52 | reads failed |
 | Index pages at interactive priority | unfinished after 110 s | |
-| Bounded hedging ([bugs-swarm.md](bugs-swarm.md)), on 120 machines | 1.44 | 1.50 |
+| Bounded hedging ([bugs/early-swarm.md](bugs/early-swarm.md)), on 120 machines | 1.44 | 1.50 |
 | Stable order of each chain | 1.45 (median peer 1.19, from 1.24) | |
 | Initial window of 128 chunks instead of 16 | 1.22 (median 1.16) | 1.39 |
 
@@ -259,3 +259,78 @@ for pins, and 1.23 to 1.45 without. The cause was one server that sent 1.15 copi
 
 The variants are single runs, and the unpinned ones are within the spread of seeds. Unpinned readers lose their time in the first 4 s, when the median has 132 of 200 possible chunks.
 Sending the lowest chunk first, which the earlier model favored, needs an order within the transport's bulk priority, and is still not built.
+
+## Published figures
+
+These were in `docs/design/transfer.md` until 5aff9559, and were not measured again.
+
+One peer rewrites a file and all other laptops fetch it, or all other servers in a fleet without laptops. Times are multiples of the floor, which is one copy
+on the writer's uplink. They run from the start of the save for pins, and from its success for unpinned readers. Every copy is read back and compared.
+
+These are 3 runs of commit 8ed2652 on one 32-core AMD EPYC virtual machine, with 60 ms emulated between sites. The host withheld up to 10% of the CPU time.
+
+- **Laptops:** 24 servers and 40 laptops at 8 sites, scaled to 750 chunks of 16 KiB, 819 KB/s for each peer and 2 MB/s for each site. The four fleets ran side by side.
+- **Servers:** 24 sites with one server each, 130 MB in chunks of 128 KiB, on links of 13 MB/s in each direction that no peer is told of.
+
+| Case | Save (goal: 1.1) | Last peer (goal: 1.2) | Writer's copies (goal: 1.1) |
+| --- | --- | --- | --- |
+| Laptops, pinned | 1.04 | 1.13, 1.12, 1.13 | 1.03 |
+| Laptops, unpinned | 1.04 | 1.03, 1.03, 0.96 | 1.03 to 1.04 |
+| Laptops with uplinks of 70% to 130%, pinned | 1.03 | 1.12, 1.12, 1.12 | 1.02 |
+| The same, unpinned | 1.03 | 1.06, 1.19, 1.08 | 1.02 |
+| Servers, pinned | **1.26 to 1.30** | **1.90, 2.05, 1.74** | 1.00 |
+
+- At most 1.012 copies entered a site. In the first two rows, the p99 of 1 KB saves was **1.5 to 3.2** times the quiet value, and that of lease renewals 1.0 times.
+- In the last row no uplink or downlink is spare. On such links a site's [estimate of its uplink](../docs/design/network.md#the-sites-uplink) can fall well below the true rate.
+- A site's only server sends one copy to its laptops and one to the next site. If its own upload limit equals the writer's, a fan-out takes at least about twice the floor.
+
+The [earlier figures](earlier-figures.md#2400-peers-with-fast-commits) have a scaled fan-out to 2,279 laptops. A full 2 GB on many machines was measured only
+[with chains instead of trees](#the-chains-on-large-fleets).
+
+On virtual time, with 600 chunks and 47 laptops whose uplinks differ by ±30%, the last pinned peer ends at 1.08 to 1.11 times the floor, and
+the last unpinned one at 1.05 to 1.16. With one laptop a site at a quarter of the rate, they end at 1.15 to 1.17 and **1.33 to 1.39**
+(`protocol/blocks/tests/transfer/limited_uplinks.rs`).
+
+The runs below used the WAN emulator on one 32-core machine under heavy other load, and read back every copy.
+
+| Run | Goal | Result |
+| --- | --- | --- |
+| `field`, 300 MB, times each link's bound | 1.3 | Fibre 1.20, Starlink 1.20, LTE 1.12, geostationary 1.14 |
+| The same with 100 MB in 3 runs, where the start-up of about 1 s weighs more | 1.3 | **Fibre 1.35 to 1.69, Starlink 1.29 to 1.37**, LTE 1.16 to 1.18, geostationary 1.17 to 1.20 |
+| `field`, 30 MB from an LTE site: the save, times its uplink's bound, beside 10 small calls a second | | 1.18, 1.19 |
+| Meanwhile at that site: p99 of lease renewals and small saves, times the quiet value | 1.5 | **1.65**, 1.13 (168 and 181 ms); 0.92, 1.15 |
+| The same with 15 MB from a geostationary site (`--writer 3`): the save; renewals; small saves | | 1.42; 1.10; 1.44 |
+
+Without limits, on loopback, with 6 servers at 3 sites and 3 replicas of 1 GB of random bytes. These are 3 alternating runs on an otherwise idle
+32-vCPU AMD EPYC VM. The roofline is one QUIC connection, about 1,100 MB/s ([measured](congestion-control.md#published-figures)), and the goal is 70% of it.
+
+| Figure | Now | 5faf64b |
+| --- | --- | --- |
+| `put`, state in memory | **1.88 to 2.10 s, 46% of the roofline** | 1.54 to 1.97 s |
+| `get`, state in memory | 1.27 to 1.39 s, **68%** | 1.71 to 2.08 s |
+| `put`, all peers on one disk | 1.92 to 2.21 s | 2.34 to 2.61 s |
+| `get`, all peers on one disk | 1.38 to 1.70 s | 1.71 to 2.20 s |
+| `put` of 300 MB on `fibre` | 6.38 s | 6.33 s |
+| 2 GB through the API (`scenario large-file`): save; plain `GET` | 4.5 to 4.8 s; 4.1 to 4.6 s | 4.5 to 5.8 s; 4.2 to 5.4 s |
+| The highest peak RSS of any peer in that run (goal: 256 MB) | 128 to 172 MB | 121 to 147 MB |
+| `put` of 2 GB with caches of 100 MB: the writer's peak RSS | 83 to 90 MB | |
+
+With the state in memory, d8aa210 saves 1 GB at 450 to 460 MB/s for 22 to 25 CPU seconds of all processes, and reads it at 679 to 730 MB/s for 9.1 to 9.5. The goals are 900 MB/s for 10 s, and 1,000 MB/s for 4 s.
+A download slows to the rate of the reader's disk.
+
+```sh
+# Add --unpinned or --failures. For uneven uplinks, add --upload-limit 819200 --uneven-laptops --no-probes.
+meshdrive-testbed fan-out --profile fibre --sites 8 --servers 24 --laptops 40 \
+    --set chunk_size=16384 --rate-scale 0.016384 --size 12288000 --floor 15s
+meshdrive-testbed fan-out --profile fibre --sites 24 --servers 24 --laptops 0 \
+    --set chunk_size=131072 --link-scale 0.104 --size 130000000 --floor 10s --no-probes
+meshdrive-testbed fan-out --profile field --sites 8 --servers 24 --laptops 16 --upload-limit 50000000 --size 300MB --floor 6s
+meshdrive-testbed fan-out --profile field --sites 4 --servers 12 --laptops 8 --writer 2 --size 30MB --floor 24s
+meshdrive-testbed scenario large-file
+TMPDIR=/dev/shm meshdrive-testbed scenario --laptops 2 run -- benchmarks/large-file.sh target/release/meshdrive 1000
+
+# On other machines: provision, start `meshdrive serve` for each peer on its host, then run.
+meshdrive-testbed provision --hosts HOSTS --output fleet --sites 6 --servers 24 --laptops 36 --upload-limit 50000000
+meshdrive-testbed fan-out --inventory fleet/inventory.toml --change-size 1MB --run-id 1 --verified-copies 0
+meshdrive-testbed verify-copies --inventory fleet/inventory.toml --run-id 1 --host HOST    # on each host
+```

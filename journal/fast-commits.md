@@ -49,7 +49,7 @@ The classic path's message count is calculated, not measured.
 
 ## Measurements
 
-Save-to-read p50/p99 in ms, in 3 alternating runs on a 32-core AMD EPYC virtual machine. docs/performance.md has the commands.
+Save-to-read p50/p99 in ms, in 3 alternating runs on a 32-core AMD EPYC virtual machine. journal/earlier-figures.md has the commands.
 
 | Load | Commit | Fast commits | 5faf64b |
 | --- | --- | --- | --- |

@@ -28,7 +28,7 @@ are save-to-read p99 in seconds, for saves up to 1 MiB. Failures count every siz
 | The data path makes no duplicates at slow sites (a32b69b) | 182 | 1.4 | 1.8 | 4.8 | 1 / 1 |
 
 On an idle machine c7a3ff8 then gave 0.30 s on fibre, 1.28 on Starlink, 1.51 on LTE and 5.5 on geo, with one failed write and 4
-to 6 failed reads in each run ([bugs-net.md](bugs-net.md)).
+to 6 failed reads in each run ([bugs/early-net.md](bugs/early-net.md)).
 
 ## The floors
 

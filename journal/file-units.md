@@ -126,4 +126,4 @@ So both cases remain, and `sync` has no check. The next step is for `put -r` to 
 
 The rule does not extend to a `-wal`. A log rightly applies to a committed version: a user fetches it, commits to the log, crashes, and copies back an unchanged
 database with the log. Ignoring that log would lose commits, and its header does not name its base. A stale stored log is therefore still applied: with `sqlite3`, one that was a commit old replaced that commit's row.
-A [later fix](bug-k13-mount-stored-log.md) compares times and leaves a conflict copy.
+A [later fix](bugs/k13-mount-stored-log.md) compares times and leaves a conflict copy.

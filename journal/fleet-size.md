@@ -76,3 +76,44 @@ taskset -c 0-7 meshdrive-testbed bench --profile fibre --sites 10 --servers 20 -
 
 Each save costs CPU on every server, so on one machine the number of servers limits the load. With 80 servers on 6 cores, a third or more
 of the saves fail at 50 writes a second. The fleet is idle again within a minute of such a burst.
+
+## Published figures
+
+These were in `docs/design/gossip.md` until 5aff9559, and were not measured again.
+
+Measured on a 32-core AMD EPYC machine with the data in memory (`TMPDIR=/dev/shm`), so no figure includes disk reads.
+[The journal](fleet-size.md) has the cost under load, with up to 2,400 peers.
+
+```sh
+cargo run --release --example scale -- idle --profile fibre --duration 20s    # emulated WAN; needs root
+```
+
+| Idle fleet on a quiet machine, medians | 100 peers |
+| --- | --- |
+| Until all servers, then all laptops, are ready | 0.7 s, 0.9 s |
+| Laptop CPU, % of a core | 0.05 |
+| Laptop RSS, mostly pages of the program file | 20.5 MB |
+| Laptop requests a second | 1.1 |
+| Server CPU, % of a core | 0.9 |
+| Server RSS | 29 MB |
+| Uplink of a site with 4 servers | 7.6 KB/s |
+
+```sh
+cargo run --release --example scale -- many-files --directories 1 --wipe
+cargo run --release --example scale -- many-files --directories 9900          # needs 31 GB
+```
+
+These run 4 servers and 2 laptops on loopback, and were measured on a busy machine.
+The files are empty, and are written straight into the databases with
+real certificates but no history.
+
+| | 101,000 files | 10 million files |
+| --- | --- | --- |
+| A server's database | 76 MB | 7.6 GB |
+| Save-to-read of 4 KiB, p50 and p99 in 3 series | 8 to 10 ms, 12 to 17 ms | 9 to 10 ms, 12 to 22 ms |
+| A server is ready after SIGKILL | 0.1 to 0.2 s | 0.1 s |
+| A server is ready with an empty disk | 7 to 10 s | not measured |
+| A server's peak RSS | 77 MB | 76 MB |
+| Listing 100,000 entries on a server | 2.4 s | 2.9 s |
+| The same on a laptop, the first and the second time | 17 s, 3.2 s | 20 s, 3.5 s |
+| That laptop's peak RSS | 32 MB | 32 MB |

@@ -81,7 +81,7 @@ a peer that has not read a file since it started does not fall back to an older,
 A laptop could send its uptime and reuse a server's earlier sync. A suspended clock on the server would make that
 unsafe, so each new boot ID waits for a new round. Rounds are shared: 568 laptops were ready 10 s after starting together.
 
-Most bugs came from inferring too much from a floor or a write; see [bugs-gossip.md](bugs-gossip.md).
+Most bugs came from inferring too much from a floor or a write; see [bugs/early-gossip.md](bugs/early-gossip.md).
 
 ### Versions after a transaction
 

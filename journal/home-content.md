@@ -69,18 +69,36 @@ After two disks of a cut-off home were wiped in turn, a fourth local copy stayed
 
 ## Failing seeds
 
-Of the first 139 home schedules, 3 failed, so they begin at `FIRST_HOME_SEED`, outside CI's range. Run them with `--only-homes --first-seed 1000000000`, and remove the constant once they pass.
+On 61e38778, 1 of the 485 home schedules among 20,000 seeds from 1,000,000,000 failed. CI does not run them.
 
-| Seed at that time | Failure |
+| Seed | Rule | Cause |
+| --- | --- | --- |
+| 1000002296 | Recovery | The check was wrong. A laptop had made an ordinary directory with the name of a new home, and the check expected saves in it during the outage. It now requires the volume's root entry. |
+
+## The bytes at one site
+
+`status` summed the senders' queues. A queue lagged 100 ms behind a save, and was empty after a restart until a pass had refilled it. So the figure was 0 directly after a save, and too low or absent after a restart.
+
+| Option | Assessment |
 | --- | --- |
-| 1000003776 | A wiped server whose roster lacked a volume's row answered a `local` read in that volume with version 0. |
-| 1000001556 | After a power failure in a cut-off home, a server could not save there: the home's root entry is in a shard whose epoch it had not checked. |
-| 1000000520 | The same for a laptop, which probably had never stored the root entry. |
+| Every holder tracks every version, and the survey counts each once | Exact with 2 servers down. It triples the work for each save, and needs a notice of each copy, or a restart would show an hour's saves as at risk. Not built. |
+| `status` waits for the passes | They can take hours in a large home, and the mount polls `status`. Not built. |
+| No figure until they end | The `single_site_content` problem would vanish at each restart. Not built. |
+| **A report waits for its server's recent saves. The sum is exact once all live servers of the home have counted under the same set, and is marked as a lower bound before** | Chosen. A lower bound of 0 is omitted. |
+
+The test then showed a second cause of the absent figure: a laptop asked the server that had just started, which knew of no quorum yet. It now asks a second one.
+With two disks wiped in turn, the exact figure was one file too high: two holders each took themselves for the sender. That stays.
+
+## Rollbacks and laptops
+
+A laptop that had the version to be restored found no record of it after the recovery, and saved it as a conflict copy before the rollback came. It now asks for the file's plan, and waits if the rollback will supersede its version.
+A wait for any lost head was rejected: a file without an off-site version gets no rollback, and the laptop's copy is then the only one.
+A rollback also superseded only its original, so a laptop with a still older version saved a copy. The lineage now has the range of versions that the original superseded.
 
 ## Found by a tester
 
 | Finding | Cause and change |
 | --- | --- |
-| `sync` overwrote the only copy of a rolled-back version. | Its peer had uploaded the content into the history, which made the copy dispensable. In a recovered home only the newest version decides that now. The tester's script passed twice; CI has no such test. |
-| `volume set --wait` hung after a rollback. | By reading: the restored version has one copy, and no server can copy it, since its record is lost. Such versions no longer count as a deficit. |
+| `sync` overwrote the only copy of a rolled-back version. | Its peer had uploaded the content into the history, which made the copy dispensable. In a recovered home only the newest version decides that now. `rolled_back_version_is_not_dispensable_although_its_content_is_uploaded_again` fails without that. |
+| `volume set --wait` hung after a rollback. | By reading: the restored version has one copy, and no server can copy it, since its record is lost. Such versions no longer count as a deficit. `recovered_home_gets_all_of_its_content_at_a_new_site` checks what the command polls. |
 | `mv` into a home returned before the content was there. | The source's holders give the first receipts. Such a head now starts a pass, and `volume set --wait` waits for it. One move of 49 MiB took 171 MiB of the site's downlink, which is not solved. |

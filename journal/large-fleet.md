@@ -58,7 +58,7 @@ program file. One idle laptop used 0.14% of a core.
 ## A comparison that failed
 
 The first comparison with `baseline` used 240 peers and 10,000 files on one machine. All six runs reached their 135 s limit
-without a result, at 19 to 23 busy cores. The one in docs/performance.md uses 60 peers instead.
+without a result, at 19 to 23 busy cores. The one in journal/earlier-figures.md uses 60 peers instead.
 
 ## With direct votes
 
@@ -88,7 +88,7 @@ The same machines and method, with 8 MB socket buffers allowed, and runs of abou
 
 ## With fast commits
 
-The office load, with the sites in 6 groups in the last two rows. docs/performance.md has the runs of 0a68cbd.
+The office load, with the sites in 6 groups in the last two rows. journal/earlier-figures.md has the runs of 0a68cbd.
 
 | Commit | Cores of a machine | Up to 1 MiB, p50 / p99 | 5faf64b | p99 during a removal | With all peers watching |
 | --- | --- | --- | --- | --- | --- |

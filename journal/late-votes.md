@@ -40,7 +40,7 @@ needed another round for its replicas. So a vote that was 20 ms late cost 4 roun
 | A long sample lowers a probed rate to no less than 40%. | On a starved machine, one sample paced a gigabit site at 2.9 MB/s for 4 s. | Not timed. A link that really collapses needs a few more samples of 200 ms. |
 
 With all four, the loaded case took 118/195, 131/287 and 106/181 ms, alternating with 169/314, 159/218 and 153/203 for 5faf64b. Those runs had 300 files and other seeds.
-docs/performance.md has the quiet runs.
+journal/earlier-figures.md has the quiet runs.
 
 ## Wrong guesses
 

@@ -46,5 +46,5 @@ After that change, 300 schedules passed. The mutation `home-restarts-without-epo
 
 ## Not done: local epochs for the hash shards
 
-They would end the [wait for a missing acceptor of the roster](bug-cold-start-waits-for-roster.md). Three things differ there. Old ballots have random nonces. A cold start would add 256 statements
+They would end the [wait for a missing acceptor of the roster](bugs/cold-start-waits-for-roster.md). Three things differ there. Old ballots have random nonces. A cold start would add 256 statements
 that every peer keeps. And a restore can undo a grant that another shard still attests, which only a roster record tells all shards.

@@ -16,7 +16,7 @@ Every statement of a holder ended with its boot, because the next boot may have 
 
 | Option | Verdict |
 | --- | --- |
-| Trust a restart that shows the last checkpoint | Rejected. It was the rule once: every snapshot after that checkpoint shows it too (`bug-status-clean-after-restore.md`). |
+| Trust a restart that shows the last checkpoint | Rejected. It was the rule once: every snapshot after that checkpoint shows it too (`bugs/status-clean-after-restore.md`). |
 | Trust unchanged inode change times | Rejected by reasoning. A snapshot of a volume or a VM keeps them. |
 | A final checkpoint at a clean stop | Chosen. No snapshot from within the boot has it. A backup of the stopped server has it, and is then right about that boot, and lacks the later ones. |
 | Archive every settled replica reference, and delete the baseline | Not built. It would also make a crash and the hourly pass cheap, for one more row of about 300 B for each replica. |

@@ -61,3 +61,25 @@ the last row, four clients were saving and no save failed; the slowest took 0.9 
 | Removal of 3 live servers with a few MB of replicas | 3.1 s |
 | Removal of a server that was just killed; the same with `--lost` | 5.9 s; 7.7 s |
 | Removal with 2,400 enrolled peers, of which 30 servers run | 0.8 to 0.9 s |
+
+## Published figures
+
+These were in `docs/membership.md` until 5aff9559, and were not measured again.
+
+Three runs with three removals each, at 50 saves a second. The 300 peers and an emulated WAN with 60 ms round trips
+shared one otherwise idle 32-core AMD EPYC machine.
+
+```sh
+meshdrive-testbed bench --binary target/release/meshdrive --profile fibre --sites 15 --servers 45 --laptops 255 \
+    --duration 36s --fault remove --victims laptop-0,laptop-2,laptop-4
+```
+
+| Figure | Result |
+| --- | --- |
+| From the call to the end of the cutover | 0.80 to 0.98 s |
+| Failed saves; checker violations | 0; 0 |
+| Success until visible around a removal, p99 | 84, 68 and 70 ms |
+| Save-to-read around a removal, p99 | 409, 704 and 739 ms |
+| Save-to-read before the removals, p99 | 353, 335 and 308 ms |
+
+"Around" covers about 460 saves a run, from 0.5 s before each removal until 2 s after its cutover. All commits were classic.

@@ -14,7 +14,7 @@ succeeded, during an exit, at the release of a mapping, or in GDAL's rewrite of 
 
 **Cost.** In `dash`, `program > file` is saved a moment later, and a failure in between has exit code 0 until the retry. `sync FILE` inside the redirection reports it.
 
-The KML layer that [GDAL reported as saved](bug-mount-kml-commit.md) now opens without its lease, so the mount receives the bytes. The library's name only makes the mount keep more.
+The KML layer that [GDAL reported as saved](bugs/mount-kml-commit.md) now opens without its lease, so the mount receives the bytes. The library's name only makes the mount keep more.
 
 ## Faults that a local disk has too
 

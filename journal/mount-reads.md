@@ -13,7 +13,7 @@ The figures here are single runs of `benchmarks/mount-reads.sh` with debug build
 | Prefetch: `cp -r` on the loopback, ms for each file | 11.5 to 14.5 | 7.8 to 9 |
 | `READDIRPLUS`: first `ls -l` of 1,000 files | 709 ms | 947 ms, and 623 ms for 2,000: the noise exceeds the gain |
 
-[Timed runs](../docs/mount-speed.md) of all changes together gave 610 to 789 ms for the first `ls -l` of 5,000 files, against 1,422 to 2,039. At that rate **20,000 files miss the goal of 1 s**; they were not timed.
+[Timed runs](mount-round-trips.md#published-figures) of all changes together gave 610 to 789 ms for the first `ls -l` of 5,000 files, against 1,422 to 2,039. At that rate **20,000 files miss the goal of 1 s**; they were not timed.
 `cp -r` took 8 to 11 times as long as `get -r`.
 
 ## Listings

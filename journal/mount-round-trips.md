@@ -123,3 +123,80 @@ One run of `benchmarks/round-trips.sh` on f5c89c7, release build, at 60 ms. The 
 | `rm -r`, each file | 1.3 | 1 |
 | A commit of an open SQLite connection | 1.4 | 1.5 |
 | `git clone` of 100 files | 435 (26 s) | 22 s |
+
+## Published figures
+
+These were in `docs/mount-speed.md` until 5aff9559, and were not measured again.
+
+`benchmarks/interfaces.sh` saves at one site and reads at another, with one process (`curl`, `meshdrive` or `cp`) for
+each operation. These are milliseconds, as the median (and the worst) of 3 runs, with 6 servers on the loopback and the
+one disk of an otherwise idle 32-core AMD EPYC virtual machine. There is no network delay. They predate fast commits and streaming reads.
+
+| Interface | Save 10 KB | Read 10 KB | Save 512 MiB | Read 512 MiB |
+| --- | --- | --- | --- | --- |
+| HTTP | 17 (19) | 11 (12) | 2,872 (3,949) | 1,591 (2,354) |
+| Command line | 13 (16) | 9 (11) | 1,589 (1,904) | 1,451 (1,461) |
+| Mount | 16 (19) | 4 (5) | 2,371 (2,661) | 669 (2,396) |
+| WebDAV | 17 (19) | 12 (14) | 2,897 (2,963) | 1,517 (1,570) |
+
+`benchmarks/mount-reads.sh` with 5,000 files, release builds and no WAN, in 3 alternating runs on an otherwise idle machine:
+
+| | fd01d72 | 5d165ad1 |
+| --- | --- | --- |
+| First `ls -l`, ms | 1,422 to 2,039 | 610 to 789 |
+| `get -r`, s | 4.7 to 6.6 | 1.7 to 2.0 |
+| `cp -r`, s | 20.1 to 29.0 | 15.1 to 18.4 |
+| 20 point samples of a GeoTIFF that touch 26 chunks, MiB fetched | 56 to 59 | 26 |
+| `cp` of 170 MiB within the drive, ms | 1,368 and 2,816; one run timed out | 29 to 46 |
+
+### Measured on an emulated WAN
+
+```sh
+cargo build --release --workspace --bins --examples && sudo benchmarks/mount.sh
+```
+
+This runs seven drives side by side on one 32-core AMD EPYC virtual machine, so they compete for its cores and its disk. Sites are 60 ms
+apart, and every result is checked. A cell is the median of 3 alternating runs of commits 5faf64b and 6a77c71, with the range in parentheses. The slowest
+run lost the most processor time to other tenants of the host. The first two tables show elapsed time divided by 60 ms, which includes local work and the program's start.
+
+| Task on the mount | 5faf64b | Now | Goal |
+| --- | --- | --- | --- |
+| Overwrite a small file | 6.5 | 2.4 (2.4-2.4) | 2 |
+| `sed -i` | 13.4 | 5.4 (5.1-6.0) | 4 |
+| `cp -r`, each file | 6.6 | 2.9 (2.6-3.1) | 2 |
+| `rsync -a`, each file | 19.8 | 8.2 (7.5-8.8) | 6 |
+| `rm -r`, each file | 2.3 | 1.3 (1.3-1.4) | 1 |
+| A commit of an open SQLite connection | 13.1 | 1.8 (1.6-2.1) | 2 |
+| A `sqlite3` process with one commit | 17.9 | 3.9 (3.9-4.2) | |
+| `ogr2ogr -append` of 10 points to a GeoPackage | 75.0 | 14.7 (12.9-17.1) | 15 |
+| The same to a shapefile | 20.1 | 7.2 (5.8-7.3) | |
+| vim, from start to exit | 34.3 | 16.9 (16.4-17.3) | |
+| `git clone` of 100 files | Stopped at the limit of 70 s | 487 (462-528), or 29 s | |
+
+| Task | WebDAV at 5faf64b | Now | Command line at 5faf64b | Now |
+| --- | --- | --- | --- | --- |
+| Overwrite (`put --force`) | 2.5 | 1.4 (1.4-1.5) | 3.8 | 2.8 (2.5-3.4) |
+| New file | 2.5 | 1.8 (1.6-1.9) | 2.5 | 1.7 (1.6-2.4) |
+| New directory | 2.5 | 1.7 (1.5-1.7) | 2.3 | 1.5 (1.5-1.5) |
+| Rename | 5.8 | 2.8 (2.6-2.9) | 6.6 | 3.7 (3.5-3.9) |
+| Delete | 2.5 | 1.7 (1.6-1.8) | 3.4 | 2.4 (2.4-2.5) |
+
+For save-to-read, the mounts of 6 laptops at 6 sites create 50 files of 64 KiB a second for 15 s, in an open loop. After each `close`, another mount polls
+until it has read the file. The case with 30 directories runs first, while the other drives are busiest.
+
+| Milliseconds | 5faf64b | Now |
+| --- | --- | --- |
+| 30 directories, median | 413 (400-452) | 205 (166-373) |
+| 30 directories, p99 | 539 (517-630) | 499 (216-**1,091**) |
+| One directory, median | 1,855 (1,821-1,912) | 161 (155-176) |
+| One directory, p99 | 4,469 (3,970-5,055) | 203 (170-290) |
+
+The scans have no WAN, and both the drive and the local directory are on tmpfs.
+
+| `ls -l` of 20,000 files, ms | Local directory | 5faf64b | Now |
+| --- | --- | --- | --- |
+| First run | 156 (135-174) | 5,592 (5,241-6,073) | 5,859 (5,305-6,023) |
+| Second run | 156 (125-173) | 2,493 (2,335-2,690) | 136 (131-153) |
+
+In one run of `benchmarks/scans.sh` at commit bb886dc, on a shared machine, `du` of 100,000 files took 40 s at first. The next three took 1.0, 1.2 and 1.3 s,
+which is 5 to 6 times the 0.2 s of a local directory (goal: 5).

@@ -108,7 +108,7 @@ Each row has two histories that need different answers, and that look the same t
 | A user generates a file again unread, and gets a needless copy | They save a stale local copy. |
 | A user renames a file away and creates it again, both unread, and gets a needless copy | They save a stale local copy with a backup, which they delete next. The calls up to the creation are equal. |
 | Ana has had the lines 1 to 30, and appends them again. Ben and then Ana delete the first line, and she gets a needless copy. | She puts the lines 3 to 30 before her old copy. The reads and the bytes are equal. |
-| A database that `cp` has stored with its `-wal` gets a needless copy when the log is replayed | The log is that of [an earlier state](bug-k13-mount-stored-log.md), and the replay undoes a commit. |
+| A database that `cp` has stored with its `-wal` gets a needless copy when the log is replayed | The log is that of [an earlier state](bugs/k13-mount-stored-log.md), and the replay undoes a commit. |
 | An SQLite connection cannot commit after its directory is renamed | None is needed: a local disk gives "attempt to write a readonly database" too. |
 
 ## Needless copies that a rule has removed

@@ -60,7 +60,7 @@ Model-run independent testers noted these at the named builds. Later commits may
 
 ## d17f4ca
 
-- In 2 fault runs that lacked CPU time, and not in a later one that had it, a drain stopped nearly all saves for 2 minutes ([seed 38](bug-k59-old-fault-seeds.md)). In one, `content_unavailable` appeared for 30 s after a partition.
+- In 2 fault runs that lacked CPU time, and not in a later one that had it, a drain stopped nearly all saves for 2 minutes ([seed 38](bugs/k59-old-fault-seeds.md)). In one, `content_unavailable` appeared for 30 s after a partition.
 - Core, once each: after a pinned directory and a file swapped names, the name gave 503 offline.
 - Core, by reading: the keyed retry of a tree restore refuses a `(replaced version ...)` file that its first call left, and that of an undeletion which stored no report gets 400. A server's cache index is not synced at a read.
 - Operator: a live `cp` of `state/` sometimes counts as corrupt.
@@ -113,7 +113,7 @@ Model-run independent testers noted these at the named builds. Later commits may
 | `outage_is_not_reported_as_corruption` | 12 of 12 runs passed, 4 at once on 2 cores. |
 | `replication_chains_…` | They had 90 s in all, whatever the CPU time, and 6 of 6 runs exceeded that on 2 shared cores. They now fail if 45 s move no byte, or at twice the bytes of a copy on every server, and passed once in 108 s. At low priority on such cores, the one with 4 servers still failed in 5 of 5 runs: with 429 or "more servers are needed" in the 3 whose errors were kept. |
 | `pin_with_corrupt_or_deleted_packs_…` got one 503 offline | Not reproduced. A cause that fits is fixed: objects were retained in an open pack whose file was deleted, and dropped by the next check. A sync now fails for such a pack. |
-| 32 uploads of 4 MiB through 4 servers, on one core with 6 busy loops | **Open.** With a debug build, and a load of 40 to 140 on 32 cores, 8 and 15 failed after minutes with "more servers are needed". That is the symptom of [K56](bug-k56-uploads-on-starved-cpu.md), whose fix waits a bounded time. It was not run with a release build on a core of its own. |
+| 32 uploads of 4 MiB through 4 servers, on one core with 6 busy loops | **Open.** With a debug build, and a load of 40 to 140 on 32 cores, 8 and 15 failed after minutes with "more servers are needed". That is the symptom of [K56](bugs/k56-uploads-on-starved-cpu.md), whose fix waits a bounded time. It was not run with a release build on a core of its own. |
 
 ## Two tests that failed on a loaded machine
 
@@ -126,4 +126,4 @@ Model-run independent testers noted these at the named builds. Later commits may
 
 `upload_survives_an_outage_and_the_crashes_of_both_ends_of_its_site_tunnel` requires fewer than 1.3 copies. At d05356d, on a loaded machine, it sent about 1.45 once and passed twice.
 The same load on release builds sent 1.22 and 2.57, against 1.11 and 1.16 at dbd171a. Streamed saves, which its files of 5 MB now are, are the first suspect.
-It is not fixed. `tests/known_issues/cases/interrupted_upload_repeats_bytes.py` has that load and limit as an expected failure, and the cluster test checks only that every file is saved.
+The [cause](bugs/streamed-chunks-leave-twice.md) is fixed.

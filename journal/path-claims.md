@@ -56,7 +56,7 @@ those writers. The first guess was under 10. A grant between the mover's read an
 
 ## Times
 
-[Performance](../docs/performance.md#this-release) has the first alternating runs, of a74e37e. The median of new files fell from 140 to 79 ms, and their p99 from 147 to 86, against a goal of 80.
+The [earlier figures](earlier-figures.md#path-claims) have the first alternating runs, of a74e37e. The median of new files fell from 140 to 79 ms, and their p99 from 147 to 86, against a goal of 80.
 The office load's p99 is 153 to 211 ms, against 120. Its slowest 1% over 3 runs were 18 overwrites, 16 appends, 6 saves into a new directory, 3 creations and 1 deletion.
 Saves of up to 64 KiB alone have a p99 of 145 to 152, so size is not the main cause. Saves that overlap an earlier one of their file are the next suspect; no remedy has been tried.
 

@@ -4,7 +4,7 @@
 
 A patch keeps its base, and a partly overwritten chunk stays whole. So after `purge`, the newest version of a file from 4 KiB still referred to the purged
 bytes, and a member with modified code could decrypt them. The documented remedy needed a key rotation, a new upload of the whole file, and knowledge of
-every copy. [Storing no patches](bug-k45-overwritten-bytes.md) was tried earlier, and breaks the promise that a save sends only what changed.
+every copy. [Storing no patches](bugs/k45-overwritten-bytes.md) was tried earlier, and breaks the promise that a save sends only what changed.
 
 The invariant: *after a purge, each retained version whose objects hold bytes of the purged version that the newest does not show is named in the reply, and the newest is none of them.*
 

@@ -1,7 +1,7 @@
 # Collecting records
 
 Each overwrite left about 3.6 KB on its acceptors for ever, which is 5.7 TB a year at 50 writes a second. [The design](../docs/design/collection.md) has the rules
-that now delete those records, and [the bug's page](bug-k58-records-are-not-collected.md) the bytes that remain.
+that now delete those records, and [the bug's page](bugs/k58-records-are-not-collected.md) the bytes that remain.
 
 ## Options
 

@@ -153,3 +153,22 @@ without its fix: with 8 servers left, a new holder nearly always had a spare cop
   pass counts that version. It is then already superseded.
 - Acceptors count a record's receipts by peer, not by host. That gives no wrong result: success and repair both count hosts. A record that names
   voters can be visible on 2 hosts only if those have a quorum of its acceptors, and `status` reports that as `low_redundancy`.
+
+## Published figures
+
+These were in `docs/design/repair.md` until 5aff9559, and were not measured again.
+
+One file got appends of 100 bytes from a laptop, and another laptop pinned it. This was one run of an optimized debug build, with 4 servers on loopback,
+on a shared 32-core machine at a load average of 25 to 170. CPU times are those of the busiest server unless stated.
+
+| Appends so far | 100,000 | 1,000,000 |
+| --- | --- | --- |
+| CPU time of an append, one at a time | 12.1 ms | 11.6 ms |
+| The same with 192 in flight | 2.3 ms | 3.0 ms |
+| CPU time of the pin's update | 4.6 ms | 4.4 ms |
+| CPU time of a restart of all peers, until idle | 2.0 s | 1.7 s |
+| Packs and database of that server | 363 and 225 MB | 4,366 and 2,469 MB |
+| Local read, against the same bytes saved whole | 1.9 times as long | 1.7 to 2.0 times |
+
+A lost disk costs each server 0.3 to 3.6 ms of CPU time for each version that it leaves with fewer than 3 known holders, since every version has a root of its own
+to copy. For the 1,000,000 versions, that was up to 3,600 CPU seconds, and `status` was clean after 9 to 19 minutes.

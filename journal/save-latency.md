@@ -69,7 +69,7 @@ some pushes stay incomplete. Fragments are therefore charged one by one, and the
 
 ## Runs
 
-Save-to-read p50/p99 in ms on a 32-core AMD EPYC virtual machine. docs/performance.md has the commands.
+Save-to-read p50/p99 in ms on a 32-core AMD EPYC virtual machine. journal/earlier-figures.md has the commands.
 
 These are single runs of 6 to 20 s with seed 1, with only the parity and the first change above. The virtual CPUs waited for the host for 71 to 531 s in the
 runs marked *, and for under 2 s in the others.

@@ -202,9 +202,9 @@ try; 8,000 random ones with a drive-wide check did not, because only 1 in 25 com
 | 64374, again | | The stall is fixed. | The exemption is deleted. |
 | 2554226, 3063557, 3079748 | No save with 2 servers down | The admin's random replacement with 3 or 4 acceptors was decided after its call had ended with an unknown outcome. The servers themselves never shrank a shard. | The admin retries with one request ID. The crashes wait until every shard has its full set of acceptors, which is a new check, and then follow every schedule instead of only those with an unchanged roster. |
 | 4 in mutation runs | `LinearHistory` for a move of `x/z` to `y/z` | `x` had become `y` between the two path resolutions, so the move rewrote its own source. | Such a move must have the source's base. The checker now also compares the base's log, and the bases of all other parts. |
-| 1413, again | | The loose half hid lost events of moves and file sets. | Only a version whose own content was denied may be skipped. A stream's first and last events are checked too, which found another gap (bugs-gossip.md). |
+| 1413, again | | The loose half hid lost events of moves and file sets. | Only a version whose own content was denied may be skipped. A stream's first and last events are checked too, which found another gap (bugs/early-gossip.md). |
 | 806, 4255 | Calls do not finish | The first stand-in for the append batcher made one commit for each append, which took minutes at 700 ms round trips. | It commits all waiting appends together, as a peer does. No check changed. |
-| 427104 | Calls do not finish in 120 s | About 140 writes queued at one file with 600 ms round trips, and one returned each second. A peer's queued commits had just been changed to time out only without progress. | First each save extended the limit. That hid an unbounded wait, and was reverted. The limit is 120 s again, and the peer bounds the wait (bugs-lease.md). |
+| 427104 | Calls do not finish in 120 s | About 140 writes queued at one file with 600 ms round trips, and one returned each second. A peer's queued commits had just been changed to time out only without progress. | First each save extended the limit. That hid an unbounded wait, and was reverted. The limit is 120 s again, and the peer bounds the wait (bugs/early-lease.md). |
 | 12464820, 12671989 at f12711f | No save with 2 servers down | Only the extension of the final crashes to every schedule could show this. A replacement named the boot IDs that servers had before their restart, and took effect after the crashes. Those servers then need a catch-up in the new generation, for which too few were left. | First the crashes waited until all servers saw each other's current boot IDs and every proposed roster slot was decided. That was reverted, and [the system is fixed](#replacements-that-name-old-boot-ids). A stall behind an acceptor that the proposer could not reach is counted, and must end when the crashed servers restart. |
 | 13037453 at 13b00ae | The roster log has no quorum | The admin's random replacement named a server whose join had not returned, so that it never started, and the join's retry needed that quorum. The servers choose only running servers, and no command names acceptors. | Random replacements name only servers that have started at least once. |
 

@@ -62,3 +62,10 @@ Nearly all take one more round trip for the commit and one more for the read, wh
 
 - Measuring on the shared machine at a load of 100 to 160 showed nothing: the quiet p99 was 0.3 to 1.8 s, and a higher scheduling priority did not help.
 - `stall_after_many_false_alarms_causes_no_hedge_and_no_dial` failed, because it produced "overload" by pausing one peer, which is the bug. It now pauses two in turn, with the same assertions.
+
+## What remains
+
+A black-box case runs one of a site's 2 servers for 2 ms in every 500, for 40 s, beside 10 saves a second on loopback. Its p99 is usually below 0.1 s. In 12 runs of each commit, most of them side by side on a busy machine,
+it exceeded 5 s in 3 runs of 61e3877 (6.9, 11.1 and 26.4 s) and in 2 of 7a0090e (11.5 and 17.4 s). The first 4 runs of each, 2 against 0, looked like a regression. In the one run that was examined, no save failed.
+
+The cause was not found. A guess: the server's prompt answers in its 2 ms lower its smoothed round trip, so it becomes the gateway again.

@@ -37,3 +37,24 @@ Pages have up to 64 children, so an append rewrites under 5 KB a level. Full pag
 merge, which needs no reads of siblings: after 50,000 appends and 50,000 patches the height is 3. A patch encrypts the
 rest of a partly overwritten chunk again. Referring to a slice of the old chunk would send less, but would keep
 overwritten bytes in the new version, and one live byte could cost a reader 1 MiB.
+
+## Published figures
+
+These were in `docs/design/storage.md` until 5aff9559, and were not measured again.
+
+    cargo run --release -p meshdrive-store --example measure -- ROW_COUNT
+
+One run of format 2, with 1,000,000 rows of 900 bytes (1,074 MB, loaded in 16 s, opened in 8 ms), in closed loops. The machine was a
+32-core AMD EPYC VM at a load average of about 70, with a warm page cache and ext4 without a journal, which makes syncs
+cheaper than usual. Format 3's second index adds about
+5 µs to a read and 5% to that size ([journal](disk-faults.md)). [fleet-size.md](fleet-size.md#published-figures) has figures for 10 million files.
+
+| Operation | Clients | Rate a second | p50 | p99 |
+| --- | ---: | ---: | ---: | ---: |
+| Read a random row | 1 | 57,484 | 17 µs | 56 µs |
+| Write and sync a random row | 1 | 1,002 | 0.3 ms | 6.2 ms |
+| The same | 256 | 54,729 | 2.3 ms | 20 ms |
+| Store and retain 4 KiB | 1 | 449 | 1.0 ms | 15 ms |
+| The same | 256 | 19,603 | 12 ms | 34 ms |
+| The same, beside 1,900 MiB/s of cache writes | 1 | 434 | 2.0 ms | 7.2 ms |
+| Store and retain 1 MiB | 1 | 287 | 3.2 ms | 8.0 ms |

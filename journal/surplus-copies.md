@@ -35,6 +35,17 @@ new nonces, which reopens their receipt horizons.
 | After a save by rename, the two names had different keepers, so the bytes stayed on 5 servers. | The source of a move releases only what the destination has released. |
 | Two holders moved one file at once, and one release was cancelled. The keepers had forgotten that holder: at least 40 of 150 trees kept a fourth copy. | Except among voters, the keepers ask the sender again later. |
 
+### The source of a move
+
+The test of saves by rename found 4 copies after 8 delays, once another change had shifted its schedule. The source had no keepers of its own, so each holder took the fallback, which asks all other holders.
+That request cancels a concurrent release, and restarts the wait of the other surplus holder. The first guess, that a source was dropped from the queue, was wrong: a trace showed two releases in one tick.
+
+| Rule | Delays until 3 copies, in 60 simulated runs |
+| --- | --- |
+| The fallback | 6 to 11, and over 8 in 4 runs |
+| The source asks the keepers that this server knows from its release of the destination | 2 |
+| **The same, and that release queues the source again** | 3. Chosen: by reading, a source that is due before its destination would otherwise take the fallback. |
+
 ## Balance
 
 A weighted hash alone cannot balance: one copy is at the writer's site, small files are on their acceptors, and a copy that follows a hash moves with every rename. So the hash is weighted, and servers correct the rest by their

@@ -46,3 +46,17 @@ them with the local scan would gain little.
 - A kill between a rename on the drive and its record can still turn a save by rename, or an edit of a shapefile, into a conflict copy.
 - Intents are not synced. After a power loss, an unrecorded save can look like a colleague's.
 - A file that a power loss has truncated while it was being written is saved like any edit.
+
+## Published figures
+
+These were in `docs/sync.md` until 5aff9559, and were not measured again.
+
+`benchmarks/sync.sh target/release 50000` ran once on a shared 32-core machine, with 18 peers on one disk and an emulated round trip of 60 ms.
+
+| Figure | Goal | Measured |
+| --- | --- | --- |
+| A new file of 64 KiB until a colleague has read it, p99 at 50 a second | 250 ms | 107, 101, 97 ms |
+| 2,000 photos, scaled down to 50 KB | 1.5 times `put -r` | 12.1, 10.4, 11.9 s; `put -r`: 10.1, 11.5, 11.6 s |
+| 100,000 files in 1,000 directories: start until current, with a running peer | 5 s | **6.9, 6.3, 6.3 s** |
+| The same with 8 peers at 3 sites | 5 s | 4.8, 4.5, 4.5 s |
+| With 18 peers, idle for 30 s: CPU of the `sync` process, which has 115 MB | 0.2% | 0.17% |

@@ -18,8 +18,8 @@ emulated and the data in memory. Configurations 00 to 03 used 64 KiB chunks. Two
 | 4 | `sync-faults`, 3 minutes, seeds 41 and 42 | A rename of a large directory paused as a mass deletion. Partial downloads stayed in a renamed directory. After a kill, a directory came back under its old name, with up to 99 duplicates. | Fixed. Five later runs had 0 or 1 needless copies. |
 | 5 | Applications, seed 4009 | The newest version of a GeoPackage was corrupt; see below. | Fixed by 5034514. [Some stored journals and logs](file-units.md#a-journal-that-is-one-commit-old) are still applied. |
 | 6 | Simulator, seed 2194692 | A pin was complete without a file that a listing had hidden as the new name of an incomplete file set. | Fixed by 4e41cc4 |
-| 7 | Simulator, seed 4304137 | A laptop acknowledged a directory's move and crashed 18 ms later. After its restart, a listing omitted the new name while the other part was missing. That violates P4. | [Fixed](bugs-gossip.md#a-listing-omitted-an-acknowledged-move) |
-| 8 | Simulator, seed 2966824 | Two servers crashed during a handover. A third acceptor could not catch up in the new generation, so the shard had no quorum. | [Fixed](bugs-membership.md#two-crashes-at-the-end-of-a-handover-left-a-shard-without-a-quorum). Saves still stall for about 20 s. |
+| 7 | Simulator, seed 4304137 | A laptop acknowledged a directory's move and crashed 18 ms later. After its restart, a listing omitted the new name while the other part was missing. That violates P4. | [Fixed](bugs/early-gossip.md#a-listing-omitted-an-acknowledged-move) |
+| 8 | Simulator, seed 2966824 | Two servers crashed during a handover. A third acceptor could not catch up in the new generation, so the shard had no quorum. | [Fixed](bugs/early-membership.md#two-crashes-at-the-end-of-a-handover-left-a-shard-without-a-quorum). Saves still stall for about 20 s. |
 | 9 | Simulator, seeds 759090 (at 3f2afc8), 2892767, 3217005 and 3543114 | With a retention of 1 s, an append did not end within 120 s. Meanwhile collectors kept deciding no-ops. | [Fixed](repair-and-collection.md#appends-that-did-not-finish-at-a-retention-of-1-s) for the last three seeds. The first is of another build. |
 | 10 | Simulator, seeds 2261872 and 3213632 | At one-way delays of 379 and 293 ms, a peer's queue of appends was still draining after 120 s. | **Open** |
 | 11 | Seed 3005 | Visibility on an overloaded uplink; see below. | **Open** |
@@ -135,3 +135,47 @@ with seed 7021. The applications run with seed 7009 failed, because the tester's
 
 The first fix of fault 13 kept a pause by the kind of change. So files that were deleted and returned from an old backup overwrote the drive's without an answer, even with `--restore`.
 A pause now records its files. Only its regression test and CI have checked that change.
+
+## Published results of the fault test
+
+These were in `docs/testing/testbed.md` until 5aff9559, and were not measured again.
+
+These runs used a release build of f59f50c. Each had an 8-core virtual machine, with the WAN emulated and its data in memory.
+
+| Run | Profile | Minutes | Seed | Faults or procedures | Versions checked | Visibility, p99 | Result |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Every kind of fault, and every workload but `large-files` and `slow-uploads` | `fibre` | 30 | 5021 | 158 | 98,664 | 279 ms | Passed |
+| The same | `field` | 30 | 5022 | 88 | 78,111 | 819 ms | Passed |
+| Every workload | `fibre` | 8 | 5000 | 45 | 28,082 | 264 ms | Passed |
+| The same | `field` | 7 | 5001 | 29 | 19,896 | 676 ms | Passed |
+| The first ten procedures | `fibre` | 9 | 5002 | 15 | 23,759 | 243 ms | Passed |
+| The same | `field` | 12 | 5004 | 16 | 27,604 | 553 ms | Passed |
+| `restore-old-disks,long-absence` | `fibre` | 6 | 5017 | 2 | 13,830 | 238 ms | Passed |
+| The upgrade from 0.1.0, then faults | `fibre` | 4 | 5013 | 28 | 10,605 | 252 ms | Passed |
+| Short faults at `--rate 100` | `loopback` | 2 | 5011 | 88 | 13,613 | 128 ms | Passed |
+| Partitions, old disks and removals at 5 sites | `fibre` | 4 | 5012 | 111 | 12,479 | 267 ms | Passed |
+| Membership and disk faults on shared hosts | `field` | 4 | 5015 | 14 | 4,468 | 677 ms | Passed |
+| Mounts | `fibre` | 3 | 5007 | 18 | 2,465 | 214 ms | Passed |
+| The same | `field` | 2 | 5008 | 4 | 1,011 | 679 ms | Passed |
+| Applications, 2,520 operations | `fibre` | 5 | 5009 | 32 | 1,503 | 226 ms | Passed |
+| Applications, 1,943 operations | `field` | 4 | 5010 | 56 | 1,167 | 426 ms | Passed |
+| Undeclared links at 15 to 100% of their rates, `--rate 5` | `field` | 5 | 5020 | 24 | 3,166 | 2.6 s | Passed |
+| The same | `field` | | 4020 | | | | **The drive was not ready 120 s after its first start** |
+| The same at `--rate 15`, with more workloads | `field` | 8 | 3005 | 29 | 13,075 | Over 5 s | **Visibility** |
+| Power loss on 8 one-core virtual machines | | 5 | 5028 | 17, of which 9 hit all machines | 15,068 | | Passed |
+
+In seed 3005 a geostationary site offers 1.8 Mbit/s to an uplink of 1.3, and 125 of 4,366 probes took over 5 s or failed.
+
+Power loss was emulated: it killed a machine's processes and dropped its unsynced writes, but tore no 4 KiB block. Without the redo
+log's sync, that test reports lost versions.
+
+Overload breaks Visibility and Progress. At 032d40a, with 240 peers confined to 6 cores, the p99 was 5.8 s and 185 of 482 writes succeeded.
+
+## Published results of the simulator
+
+These were in `docs/testing/simulation.md` until 5aff9559, and were not measured again.
+
+Of 1,729,472 schedules at f59f50c and just after it, none lost a saved write or decided a slot twice. 9 failed. One was an error of the
+checker and six are fixed. Seeds 2261872 and 3213632 still fail: on the slowest links, competing appends take over 120 s.
+
+`mutate` last ran in full at f59f50c, where seeds from 0 detected the 88 without a scenario, all within 8,300 schedules.

@@ -63,3 +63,7 @@ they need a path.
 Rewriting the pin's rows under the new path would race with the sweep, which reads them in key order. The new path instead gets its own
 pin, while the old one, hidden, keeps the content. Following at once and dropping the old path would unpin a directory that a program
 replaces by two renames, so the old pin stays for a minute. The pin of a file does not follow the file's own rename, because editors rename files to backups.
+
+## Published figure
+
+This was in `docs/cli.md` until 5aff9559, and was not measured again. Restoring 5,000 overwritten or deleted files takes about 6 s (`benchmarks/tree-restore.sh`: 8 peers on one 32-core machine, with an emulated 60 ms between sites).

@@ -90,4 +90,4 @@ The benchmark now counts content apart: 0.00% of that import in one run, beside 
 - A relay that fails costs its fragments of one export again: up to 4 MiB.
 - A fibre site whose estimate is far too high can still begin a commit early. With a factor of 15, the simulated import sent 1.08 copies.
 
-[Performance](../docs/performance.md#uploads-over-limited-uplinks) has the results.
+The [earlier figures](earlier-figures.md#uploads-over-limited-uplinks) have the results.

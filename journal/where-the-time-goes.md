@@ -79,9 +79,58 @@ machine, at the writer's or the reader's site, where no quorum helps:
   33% kernel (mostly waking threads), 17% Ed25519, 14% QUIC, 8% the runtime, 6% maps, 5% the allocator and 4% SQLite. A further server adds no capacity.
 - Under overload, 30 saves were refused because "a directory above was moved", although none was.
 
-## After batches, streamed saves and homes
+## The target
 
-The next question for the same fleet: do servers survive the loads that aborted them, what has become of the limits above, and what does a save cost
-in a home when 30 sites read it? One machine can run neither 120 servers nor 30 sites of 4 with their laptops at a useful speed.
+The first table's machines ran out of CPU time, and the simulator shows that [contention alone](busiest-file.md) fails no save. So the next questions are: with twice the machines, do
+10,000 peers take 500 office saves a second without a failure? How does p99 compare with that of 42 and 2,400 peers on the same machines, also during faults? How long does a fan-out in chunks of 1 MiB take?
 
-That run has not been made.
+One machine cannot answer: 10,000 peers need about 120 GB, and 120 servers about 80 cores at that rate. The smallest fleet that may is two machines of 8 cores for each site, since one was too little.
+
+### The first run, of 7a0090e
+
+The 30 sites were in 6 groups, with an emulated 60 ms between groups and none within one. The build had no link-time optimization. Sizes were capped at 1 MiB, and at 500 saves a second a fifth was read, because one machine
+made all calls. Each row is one run.
+
+| 10,000 peers, p50 / p90 / p99 in ms | Saved | Then visible | Then read | Save-to-read | Failed |
+| --- | --- | --- | --- | --- | --- |
+| 50 saves a second | 100 / 164 / 351 | 20 / 45 / 183 | 9 / 36 / 128 | 135 / 245 / 468 | 0 of 1,005 |
+| 500 | 98 / 234 / 1,005 | 35 / 64 / 228 | 67 / 115 / 261 | 202 / 405 / 1,168 | 0 of 10,108 |
+| 500; one site loses power, another with its home is cut off, and a member is removed, all after 15 of 45 s | | | | 1,142 / failed | **3,171 of 22,467** |
+| 500, with those 2 sites still down | | | | Not finished | At least 142 |
+
+- Above 200 saves a second there are no direct votes, and above 300 no pushes. So "visible" and "read" each gain a crossing of the WAN.
+- Of the slowest 1% at 500, 11 of 17 were appends that overlapped another save of their file.
+- **With the faults, half of the failures were on 8 files** ([busiest-file.md](busiest-file.md)). The median save took 7 to 10 s for 15 s. Meanwhile the 165 laptops of a machine went from 0.7 to 3 cores, when each got the
+  rotation's record with 10,000 grants. Machines had 3 to 6 busy cores, and up to 3.8 stolen.
+- **The preload failed twice.** 240 concurrent creates from 120 servers below the same missing directories left one save without an answer for 10 s. With 32 at once none failed, and the rows above used that. In the simulator the
+  slowest of such 240 took 2.6 to 5.9 s, with at most 5 slots in each directory's log, and none failed.
+- **A fan-out** of 400 MB in chunks of 1 MiB to 1,500 laptops at 10 MB/s ended after 91 s, 2.3 times one copy; the median took 1.33 times. The writer sent 1.00 copies, and all 1,501 were verified. The median machine had 5.1 busy cores,
+  and a tenth of them lost over 2.3 to other tenants, so the first guess was that the slowest machines set that time.
+
+### The second run
+
+The same fleet repeats the questions with access lists, the gateway's attributes and [refusals without a ballot](busiest-file.md#decision), and adds what the first run lacked: 42 and 2,400 peers on the same machines, each fault
+by itself, and a fan-out at a rate that the machines can carry.
+
+It ran af12ed7, without link-time optimization. **Its hosts were much busier than the first run's:** at 50 saves a second, the median machine computed on 1.2 cores and had another 1.1 to 1.5 stolen, and the worst 4.8.
+So 42 peers took twice as long as on one quiet machine, and the ratios below compare noise more than fleets.
+
+| p50 / p90 / p99 in ms | Saved | Then visible | Then read | Save-to-read | Failed |
+| --- | --- | --- | --- | --- | --- |
+| 42 peers, 50 saves a second | 141 / 227 / 363 | 18 / 66 / 125 | 21 / 80 / 161 | 201 / 333 / 482 | 0 of 1,008 |
+| | 116 / 218 / 378 | 8 / 52 / 114 | 10 / 63 / 154 | 160 / 286 / 517 | 0 of 1,023 |
+| 2,400 peers | 115 / 213 / 381 | 17 / 63 / 150 | 15 / 57 / 151 | 162 / 304 / 492 | 0 of 1,008 |
+| | 104 / 202 / 460 | 11 / 50 / 174 | 11 / 53 / 158 | 144 / 288 / 700 | 0 of 1,023 |
+| 2,400 peers with faults | 120 / 236 / 503 | 12 / 48 / 136 | 12 / 52 / 161 | 163 / 306 / 652 | 0 of 3,041 |
+| 10,000 peers, 500 a second | 943 | 160 | 141 | 2,060 / failed | **1,771 of 10,108** |
+| The same with 7a0090e, 4 minutes later | 340 | 81 | 109 | 716 / failed | **1,035 of 10,108** |
+
+- **The faults:** a site with one of 3 homes was cut off after 18 s, another lost power after 28 s, and a member was removed after 38 s. The p99 of each 10 s was 454, 462, 462, 1,115, 643 and 510 ms. The removal
+  ended as not confirmed after 13 s, as documented for a cut-off home. The two sites' peers got no calls, and no load ran in the homes.
+- **The target failed without any fault,** and both runs broke P4: 69 of 1,661 versions took over 5 s to be visible with af12ed7. The median machine had 4.0 busy and 1.6 stolen cores, against 3.3 and 0.4 in the first run.
+  The older commit, which had passed there, failed too, so the machines explain the failure. It failed less, though, and one pair of runs cannot rule out a regression.
+  The target has no slack: a server needs about 0.9 cores for it, and the busiest files' logs are full even on fast machines.
+- **The preload failed again,** with only 32 concurrent creates. The server that failed also took 6 s for its other saves, so its machine was probably starved. That is not proven.
+- **A fan-out** of 200 MB at 5 MB/s ended after 120 s, 3.0 times one copy. The save itself took 1.34 times, and the median laptop 1.58. The writer sent 1.00 copies, and all 1,501 were verified.
+  Half the rate gave a worse ratio than in the first run, which speaks against its guess that CPU time set the limit. Two other causes are likely, and were not separated. With 191 chunks, each hop of a tree costs 0.5% of the time,
+  against 0.05% in the earlier runs with 2,000. And a laptop sends 0.97 copies at the median, so its uplink has no slack with which to catch up after a stall.

@@ -19,9 +19,10 @@ install -D --strip "${MESHDRIVE_BINARY:-$repository/target/release/meshdrive}" "
 
 cd "$repository"
 for scope in system user; do
-    install -D -m 0644 -t "$root/usr/lib/systemd/$scope" "packaging/systemd/$scope/meshdrive.service"
+    install -D -m 0644 -t "$root/usr/lib/systemd/$scope" "packaging/systemd/$scope"/*.service
 done
-(cd docs && find . -type f -exec install -D -m 0644 {} "$root/usr/share/doc/meshdrive/{}" \;)
+# The pages keep the repository's layout, so that their relative links work.
+find ./*.md LICENSE docs journal -type f -exec install -D -m 0644 {} "$root/usr/share/doc/meshdrive/{}" \;
 install -m 0644 LICENSE "$root/usr/share/doc/meshdrive/copyright"
 install -D -t "$root/DEBIAN" packaging/debian/postinst packaging/debian/prerm
 

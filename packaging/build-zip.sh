@@ -12,7 +12,7 @@ trap 'rm -rf "$work_directory"' EXIT
 cd "$repository"
 packaging/windows/cargo.sh build --profile "$profile" --locked --bin meshdrive
 x86_64-w64-mingw32-strip -o "$work_directory/meshdrive.exe" "target/windows/x86_64-pc-windows-gnu/$profile/meshdrive.exe"
-cp -r LICENSE README.md SECURITY.md docs "$work_directory"
+cp -r ./*.md LICENSE docs journal "$work_directory"
 
 package_id=$(cargo pkgid)
 archive=$output_directory/meshdrive-${package_id##*[#@]}-windows-x86_64.zip

@@ -11,9 +11,8 @@ use rusqlite::{Connection, OptionalExtension, params};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::copy_origin::CopyOrigin;
 use crate::record_keys::{RecordKey, build_local_key, get_legacy_key};
-use crate::transfer::copy_origin::CopyOrigin;
-use crate::transfer::tree_origin::TreeOrigin;
 
 // `records_v1` has the rows of earlier releases, until they are written again.
 const SCHEMA: &str = "
@@ -248,4 +247,15 @@ pub fn get_time_ns() -> i64 {
 
 fn hash_key(scope: &str, local_path: &Path) -> RecordKey {
     build_local_key(&[scope.as_bytes(), b"\0"].concat(), local_path)
+}
+
+/// The last `get -r` to one local directory.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct TreeOrigin {
+    /// Identifies the drive and the path on it.
+    pub source_hash: [u8; 32],
+    pub directory_created_ns: Option<i64>,
+    /// When a `get -r` last fetched a past state or another source, or found an older directory.
+    pub restarted_ns: i64,
+    pub finished_ns: i64,
 }

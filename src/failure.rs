@@ -132,7 +132,7 @@ fn select_exit_code(error: &DriveError) -> u8 {
         InvalidRequest(_) | IdempotencyKeyReused(_) | CrossesVolumes(_) | TooLarge(_) => EXIT_INVALID,
         StaleVersion(_) | PreconditionRequired(_) | StaleLease(_) | LeaseHeld(_) | PathConflict(_) => EXIT_REFUSED,
         NotFound { .. } => EXIT_NOT_FOUND,
-        Overloaded(_) | Unavailable(_) | CatchingUp(_) | NoSpace(_) => EXIT_UNAVAILABLE,
+        Overloaded(_) | Unavailable(_) | CatchingUp(_) | NoSpace(_) | QuotaExceeded(_) => EXIT_UNAVAILABLE,
         Unauthorized(_) | Forbidden(_) => EXIT_FORBIDDEN,
         OutcomeUnknown => EXIT_OUTCOME_UNKNOWN,
     }

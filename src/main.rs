@@ -5,8 +5,11 @@ mod background_settings;
 mod base_versions;
 mod cluster;
 mod commands;
+mod copy_origin;
 mod copy_records;
 mod failure;
+#[cfg(target_os = "linux")]
+mod gateway;
 mod locations;
 mod peer_selection;
 mod record_keys;

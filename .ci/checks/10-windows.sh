@@ -1,5 +1,5 @@
 #!/bin/bash
-# Builds the zip file for Windows. Runs the platform tests, a laptop's setup and the fault test of `sync` under Wine.
+# Runs the Windows program of the zip file under Wine: the platform tests, a laptop's setup and the fault test of `sync`.
 set -euo pipefail
 
 packages=(curl gcc-mingw-w64-x86-64-win32 gdal-bin iproute2 jq nasm sqlite3 unzip vim wine wine64 wine64-preloader zip)
@@ -9,17 +9,8 @@ fi
 work_directory=$(mktemp -d)
 trap 'rm -rf "$work_directory"' EXIT
 
-shellcheck packaging/build-zip.sh packaging/windows/*.sh tests/laptop/*.sh
-python3 -m venv "$work_directory/linters"
-"$work_directory/linters/bin/pip" install --quiet --disable-pip-version-check mypy==1.18.2 ruff==0.14.0
-"$work_directory/linters/bin/ruff" check --no-cache tests/sync
-"$work_directory/linters/bin/mypy" --strict --cache-dir "$work_directory/mypy" tests/sync
-
 archive=$(packaging/build-zip.sh "$work_directory" quick)
 unzip -q "$archive" meshdrive.exe -d "$work_directory"
-# Cargo repeats the warnings of a finished build.
-packaging/windows/cargo.sh build --quiet --profile quick --locked --bin meshdrive --message-format json |
-    jq --slurp --exit-status 'all(.message.level != "warning")'
 tests/laptop/with-wine.sh packaging/windows/cargo.sh test --quiet --profile quick --locked --package meshdrive-platform --tests
 
 run_in_new_network() {

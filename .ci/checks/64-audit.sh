@@ -6,4 +6,4 @@ if ! dpkg --status fuse3 > /dev/null 2>&1; then
     apt-get update -qq && apt-get install -y -qq --no-install-recommends fuse3
 fi
 cargo build --workspace --examples
-target/debug/examples/mount-faults run --profile fibre --rate 10 --duration 30s --max-fault-duration 5s
+target/debug/examples/mount-faults run --binary target/release/meshdrive --profile fibre --rate 10 --duration 30s --max-fault-duration 5s

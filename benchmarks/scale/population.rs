@@ -99,6 +99,7 @@ impl HeadWriter {
             content: None,
             transaction: None,
             previous_part_version: 0,
+            block_count: 0,
             ancestry: Default::default(),
             manifest: Manifest { name, ..Manifest::default() }.seal(&self.drive_key, 1, (file_key, 1), rand::random()),
         };

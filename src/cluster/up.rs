@@ -158,7 +158,7 @@ async fn demonstrate_save_and_read(writer: &PeerProcess, reader: &PeerProcess) -
 
 /// Creates the volume, unless an earlier run did.
 async fn create_home(admin: &PeerProcess) -> Result<()> {
-    let request = NewVolume { name: HOME_VOLUME.to_owned(), home: Some(HOME_SITE.to_owned()) };
+    let request = NewVolume { name: HOME_VOLUME.to_owned(), home: Some(HOME_SITE.to_owned()), ..NewVolume::default() };
     if find_volume(&admin.client.get_status().await?.volumes, &HOME_VOLUME.parse()?).is_none() {
         admin.client.create_volume(request, START_TIMEOUT).await?;
     }

@@ -114,14 +114,18 @@ pub fn initialize_drive(arguments: InitArguments, options: &GlobalOptions) -> Re
     Ok(())
 }
 
+/// Returns the ticket that is `argument`, or that is on standard input.
+pub fn read_ticket(argument: String) -> Result<String> {
+    let text =
+        if argument == STANDARD_STREAM { read_text(io::stdin(), MAX_TICKET_BYTES, "the ticket")? } else { argument };
+    Ok(text.trim_start_matches('\u{feff}').trim().to_owned())
+}
+
 pub async fn enrol_peer(
     JoinArguments { ticket, new_peer }: JoinArguments,
     options: &GlobalOptions,
 ) -> Result<JoinedPeer> {
-    let ticket =
-        if ticket == STANDARD_STREAM { read_text(io::stdin(), MAX_TICKET_BYTES, "the ticket")? } else { ticket };
-    let (data_directory, ticket) =
-        (options.selection.get_data_directory()?, ticket.trim_start_matches('\u{feff}').trim());
+    let (ticket, data_directory) = (&read_ticket(ticket)?, options.selection.get_data_directory()?);
     Ok(match new_peer {
         Some(peer) => {
             meshdrive_node::provision::join_drive(&data_directory, ticket, &peer.into_options(options)?).await?

@@ -8,13 +8,14 @@ use std::path::{Path, PathBuf, is_separator};
 use anyhow::{Context, Result, bail};
 use clap::Args;
 use futures::{StreamExt, TryStreamExt, stream};
-use meshdrive_client::trees::TreeListing;
+use meshdrive_client::trees::{KeptEntry, TreeListing, list_unreadable_volumes};
 use meshdrive_client::{read_at_least, stream_across_outages};
 use meshdrive_core::interface::{Administration, Consistency, Drive, DriveError, FileKind};
 use meshdrive_core::path::DrivePath;
 use meshdrive_platform::{ShutdownSignals, Signal, escape_name, open_standard_output};
 
 use crate::arguments::{STANDARD_STREAM, VersionSelection, parse_drive_path};
+use crate::copy_records::TreeOrigin;
 use crate::failure::{Failures, SilentExit, create_usage_error};
 use crate::session::Session;
 use crate::terminal::format_size;
@@ -29,7 +30,6 @@ use crate::transfer::exclusions::{ExcludedPaths, ExclusionOptions};
 use crate::transfer::local_tree::DirectoryAttributes;
 use crate::transfer::respelling::Respeller;
 use crate::transfer::resumable_file::discard_all_downloads;
-use crate::transfer::tree_origin::TreeOrigin;
 use crate::tree::{TreeEntry, convert_listing_error};
 
 #[derive(Args)]
@@ -165,6 +165,13 @@ async fn download_tree(
         if path.iterate_names().count() == 1 && excluded.is_cut_off(path) {
             let detail = "its servers are unreachable, so its copy may be out of date";
             errors.push(anyhow::Error::from(DriveError::Unavailable(detail.to_owned())).context(path.clone()));
+        }
+    }
+    let Session { drive, timeout, .. } = downloader.session;
+    for KeptEntry { path, reason } in list_unreadable_volumes(drive, drive, root, *timeout).await? {
+        if !is_excluded(&path) {
+            let error = DriveError::Forbidden(format!("{reason}, or add --exclude"));
+            errors.push(anyhow::Error::from(error).context(path));
         }
     }
     for listed in listing.entries {

@@ -11,7 +11,7 @@ use meshdrive_core::interface::{
 };
 
 use super::administration::retry_change;
-use crate::arguments::create_variant_parser;
+use crate::arguments::{create_variant_parser, parse_time};
 use crate::removal_keys::{RemovalKeys, fold_name};
 use crate::session::Session;
 use crate::terminal::{OutputFormat, format_count, format_size, format_time, format_variant, print_diagnostic};
@@ -37,6 +37,15 @@ pub struct InviteArguments {
     /// How long the ticket is valid
     #[arg(long, default_value = "24h", value_name = "DURATION", value_parser = humantime::parse_duration)]
     ttl: Duration,
+    /// The new member gets only the volumes that list it
+    #[arg(long)]
+    guest: bool,
+    /// End the membership this long from now, such as 30d
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    member_ttl: Option<Duration>,
+    /// The laptops run unguarded, as on a gateway: access lists cover them only at a volume's trusted sites
+    #[arg(long)]
+    unattended: bool,
 }
 
 #[derive(Subcommand)]
@@ -66,6 +75,33 @@ pub enum MemberCommand {
         #[arg(ignore_case = true, value_parser = create_variant_parser::<Role>(ROLE_NAMES))]
         role: Role,
     },
+    /// Set when a membership ends; the servers then remove the member
+    SetExpiry {
+        /// The member
+        name: String,
+        /// A duration from now such as "30d", a time such as "2027-03-01 18:00", or "never"
+        #[arg(value_parser = parse_expiry)]
+        time: Expiry,
+    },
+}
+
+/// Nanoseconds since 1970, or no end.
+#[derive(Clone, Copy)]
+pub struct Expiry(Option<i64>);
+
+fn parse_expiry(text: &str) -> Result<Expiry, String> {
+    if text.trim().eq_ignore_ascii_case("never") {
+        return Ok(Expiry(None));
+    }
+    let time = match humantime::parse_duration(text.trim()) {
+        Ok(duration) => {
+            jiff::Timestamp::now().checked_add(duration).ok().and_then(|it| it.as_nanosecond().try_into().ok())
+        }
+        Err(_) => parse_time(text).ok(),
+    };
+    let build_error =
+        || r#"expected a duration such as "30d", a time such as "2027-03-01 18:00", or "never""#.to_owned();
+    time.map(|time| Expiry(Some(time))).ok_or_else(build_error)
 }
 
 #[derive(Subcommand)]
@@ -82,6 +118,11 @@ pub enum PeerCommand {
         /// Declare that these servers will never run again, so that the others stop waiting for them
         #[arg(long)]
         lost: bool,
+    },
+    /// End the report of a peer's mass changes in `status`, for every admin
+    Dismiss {
+        /// The peer
+        name: String,
     },
     /// Change a peer's site or address
     #[command(group = clap::ArgGroup::new("change").required(true).multiple(true))]
@@ -106,9 +147,11 @@ pub enum PeerCommand {
 }
 
 pub async fn create_invitation(session: &Session, arguments: InviteArguments) -> Result<()> {
-    let InviteArguments { member, role, kind, uses, ttl } = arguments;
+    let InviteArguments { member, role, kind, uses, ttl, guest, member_ttl, unattended } = arguments;
     let terms = format!("{} of {member}", format_count(uses.into(), &format_variant(kind)));
-    let request = InvitationRequest { member, role, kind, max_uses: uses, ttl_seconds: ttl.as_secs() };
+    let (ttl_seconds, member_ttl_seconds) = (ttl.as_secs(), member_ttl.map(|ttl| ttl.as_secs()));
+    let request =
+        InvitationRequest { member, role, kind, max_uses: uses, ttl_seconds, guest, member_ttl_seconds, unattended };
     let invitation = retry_change(session, |options| session.drive.create_invitation(request.clone(), options)).await?;
     if session.format == OutputFormat::Text {
         print_diagnostic(format!("This secret ticket admits {terms} within {}.", humantime::format_duration(ttl)));
@@ -121,12 +164,24 @@ pub async fn run_member_command(session: &Session, command: MemberCommand) -> Re
     match command {
         MemberCommand::List => {
             let members = session.drive.list_members().await?;
-            Ok(session.format.print_list(&members, ["MEMBER", "ROLE", "PEERS"], |member| {
-                [member.name.clone(), format_variant(member.role), member.peers.join(", ")]
+            Ok(session.format.print_list(&members, ["MEMBER", "ROLE", "PEERS", "EXPIRES"], |member| {
+                let role = format!("{}{}", format_variant(member.role), if member.guest { " (guest)" } else { "" });
+                [
+                    member.name.clone(),
+                    role,
+                    member.peers.join(", "),
+                    member.expires_ns.map(format_time).unwrap_or_default(),
+                ]
             })?)
         }
         MemberCommand::Remove { names, peers, force } => {
             remove_access(session, RemovalRequest { members: names, peers, lost: false, force }).await
+        }
+        MemberCommand::SetExpiry { name, time: Expiry(expires_ns) } => {
+            retry_change(session, |options| session.drive.set_member_expiry(&name, expires_ns, options)).await?;
+            let end = expires_ns.map_or("does not end".to_owned(), |time| format!("ends at {}", format_time(time)));
+            let result = serde_json::json!({"member": name, "expires_ns": expires_ns});
+            Ok(session.format.print_result(&result, format!("the membership of {name} {end}"))?)
         }
         MemberCommand::SetRole { name, role } => {
             let change = retry_change(session, |options| session.drive.set_role(&name, role, options));
@@ -149,6 +204,11 @@ pub async fn run_peer_command(session: &Session, command: PeerCommand) -> Result
             Ok(())
         }
         PeerCommand::Remove { names, lost } => remove_peers(session, names, lost).await,
+        PeerCommand::Dismiss { name } => {
+            session.drive.dismiss_mass_changes(&name, session.timeout).await?;
+            let text = format!("dismissed the mass changes of {name}");
+            Ok(session.format.print_result(&serde_json::json!({"peer": name}), text)?)
+        }
         PeerCommand::Set { name, site, advertise } => {
             let text = format!("changed peer {name}");
             super::administration::apply_change(session, SettingsChange::Peer { name, site, address: advertise }, text)
@@ -165,8 +225,15 @@ pub async fn run_peer_command(session: &Session, command: PeerCommand) -> Result
 
 fn format_peer(peer: &PeerInfo) -> [String; 10] {
     let PeerInfo { name, member, site, kind, address, shard_count, .. } = peer.clone();
-    let liveness = peer.live.map_or("-", |is_live| if is_live { "reachable" } else { "unreachable" });
-    let state = format!("{liveness}{}", if peer.draining { ", draining" } else { "" });
+    let work = peer.pending_work.unwrap_or_default();
+    let states = [
+        peer.live.map(|is_live| if is_live { "reachable" } else { "unreachable" }.to_owned()),
+        peer.draining.then(|| "draining".to_owned()),
+        (work.paused_count > 0).then(|| "sync paused".to_owned()),
+        (work.unsaved_count > 0).then(|| format!("{} unsaved", work.unsaved_count)),
+    ];
+    let states = Vec::from_iter(states.into_iter().flatten());
+    let state = if states.is_empty() { "-".to_owned() } else { states.join(", ") };
     let [version, used_space, last_contact] =
         [peer.version.clone(), peer.stored_bytes.map(format_size), peer.last_contact_ns.map(format_time)]
             .map(|cell| cell.unwrap_or_else(|| "-".to_owned()));
@@ -244,10 +311,8 @@ fn print_removal(session: &Session, names: &[String], rotation: &KeyRotation) ->
     Ok(session.format.print_result(rotation, text)?)
 }
 
-async fn wait_for_rotation(
-    session: &Session,
-    rotation: impl Future<Output = DriveResult<KeyRotation>>,
-) -> Result<KeyRotation> {
+/// Waits for a change that may take access away, and reports what delays it.
+pub async fn wait_for_rotation<T>(session: &Session, rotation: impl Future<Output = DriveResult<T>>) -> Result<T> {
     let result = tokio::select! {
         result = rotation => result,
         never = report_problems(session), if session.format == OutputFormat::Text => never,

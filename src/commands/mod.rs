@@ -5,13 +5,16 @@ mod check;
 mod conflicts;
 mod copy;
 mod enrolment;
+#[cfg(target_os = "linux")]
+mod gateway;
 mod get;
+mod groups;
 mod list;
 mod lock;
 mod log;
 mod membership;
 #[cfg(target_os = "linux")]
-mod mount;
+pub mod mount;
 mod netcheck;
 mod organize;
 mod pin;
@@ -79,6 +82,9 @@ pub enum Command {
     RecoveryKey(recovery_key::RecoveryKeyCommand),
     /// Run a peer in the foreground
     Serve(serve::ServeArguments),
+    /// Serve the drive to Windows and macOS as an SMB share, through Samba
+    #[cfg(target_os = "linux")]
+    Gateway(gateway::GatewayArguments),
     /// Run a drive on this machine, or provision a fleet
     #[command(subcommand)]
     Cluster(ClusterCommand),
@@ -157,13 +163,16 @@ pub enum ClientCommand {
     /// List and remove members, and change their roles
     #[command(subcommand)]
     Member(membership::MemberCommand),
+    /// Manage groups of members, which access lists can name
+    #[command(subcommand)]
+    Group(groups::GroupCommand),
     /// List, remove and drain peers
     #[command(subcommand)]
     Peer(membership::PeerCommand),
     /// List and revoke tickets
     #[command(subcommand)]
     Ticket(administration::TicketCommand),
-    /// Create, list, move and delete volumes: top-level directories that can have a home at one site
+    /// Manage volumes: top-level directories that can have an access list, a quota and a home at one site
     #[command(subcommand)]
     Volume(volumes::VolumeCommand),
     /// Change a site
@@ -195,6 +204,8 @@ pub fn run_command(command: Command, options: &GlobalOptions) -> Result<()> {
         Command::RecoveryKey(command) => block_on(recovery_key::run_recovery_key_command(command, options)),
         Command::Keygen => enrolment::generate_keys(options),
         Command::Serve(arguments) => serve::serve_peer(&options.selection.get_data_directory()?, &arguments),
+        #[cfg(target_os = "linux")]
+        Command::Gateway(arguments) => block_on(gateway::run_gateway_command(arguments, options)),
         Command::Cluster(command) => block_on(run_cluster_command(command, options)),
         Command::Completions { shell } => {
             let mut script = Vec::new();
@@ -253,6 +264,7 @@ async fn run_client_command(command: ClientCommand, session: &Session) -> Result
         ClientCommand::Audit => administration::list_audit_events(session).await,
         ClientCommand::Purge(arguments) => purge::purge_versions(session, arguments).await,
         ClientCommand::Member(command) => membership::run_member_command(session, command).await,
+        ClientCommand::Group(command) => groups::run_group_command(session, command).await,
         ClientCommand::Peer(command) => membership::run_peer_command(session, command).await,
     }
 }

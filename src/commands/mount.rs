@@ -9,7 +9,9 @@ use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
 use futures::TryStreamExt;
 use meshdrive_client::Interface;
-use meshdrive_core::interface::{Administration, Body, DriveError, Problem};
+use meshdrive_core::interface::{
+    Administration, Body, DriveError, DriveResult, MountStatus, Problem, SYNC_REPORT_INTERVAL,
+};
 use meshdrive_mount::{Mount, RetryBase, UnsavedEdit, UnsavedStore};
 use meshdrive_platform::ShutdownSignals;
 use serde_json::json;
@@ -74,7 +76,7 @@ fn open_store_in(session: &Session, directory: PathBuf) -> Result<UnsavedStore> 
     UnsavedStore::open(directory, &get_unsaved_key_path()?, drive, session.timeout)
 }
 
-async fn open_store(session: &Session) -> Result<UnsavedStore> {
+pub async fn open_store(session: &Session) -> Result<UnsavedStore> {
     open_store_in(session, get_unsaved_directory()?.join(session.drive.get_status().await?.drive_id))
 }
 
@@ -98,6 +100,23 @@ pub fn check_unsaved_edits(drive_id: &str) -> Option<Problem> {
     })
 }
 
+/// Tells the peer how many unsaved edits this user has, for `peer list`.
+async fn report_unsaved_edits(session: &Session) -> DriveResult<()> {
+    let Ok(directory) = get_unsaved_directory() else { return Ok(()) };
+    let directory = directory.join(session.drive.get_drive_id().await?);
+    let status =
+        MountStatus { id: directory.display().to_string(), unsaved_count: UnsavedStore::count_edits(&directory) };
+    session.drive.report_mount(status).await
+}
+
+/// The peer forgets the reports when it restarts.
+async fn repeat_reports(session: &Session) -> ! {
+    loop {
+        report_unsaved_edits(session).await.ok();
+        tokio::time::sleep(SYNC_REPORT_INTERVAL).await;
+    }
+}
+
 pub async fn mount_drive(session: &Session, MountArguments { directory }: MountArguments) -> Result<()> {
     initialize_logging("warn,fuser=error")?;
     let mut signals = ShutdownSignals::install_terminal_handlers()?;
@@ -108,11 +127,12 @@ pub async fn mount_drive(session: &Session, MountArguments { directory }: MountA
             directory.display()
         )
     })?;
-    let mut mount = Mount::start(session.drive.clone(), &directory, store, session.timeout).await?;
+    let mut mount = Mount::start(session.drive.clone(), &directory, store, session.timeout, None).await?;
     let text = format!("The drive is mounted on {}. Press Ctrl-C to unmount it.", directory.display());
     session.format.print_result(&json!({"mount_point": directory.to_string_lossy()}), text)?;
     tokio::select! {
         result = mount.wait_until_closed() => return result,
+        never = repeat_reports(session) => never,
         _ = signals.receive_signal() => mount.unmount()?,
     }
     // After SIGHUP the terminal is gone, and the open files must still be saved.
@@ -123,7 +143,13 @@ pub async fn mount_drive(session: &Session, MountArguments { directory }: MountA
 }
 
 pub async fn run_unsaved_command(session: &Session, arguments: UnsavedArguments) -> Result<()> {
-    match arguments.command.unwrap_or(UnsavedCommand::List) {
+    let result = apply_unsaved_command(session, arguments.command.unwrap_or(UnsavedCommand::List)).await;
+    tokio::time::timeout(SYNC_REPORT_INTERVAL, report_unsaved_edits(session)).await.ok();
+    result
+}
+
+async fn apply_unsaved_command(session: &Session, command: UnsavedCommand) -> Result<()> {
+    match command {
         UnsavedCommand::List => list_edits(session).await,
         UnsavedCommand::Export { id, local, partial } => {
             let (store, edit) = find_edit(open_stores(session).await?, &id)?;

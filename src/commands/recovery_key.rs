@@ -44,13 +44,7 @@ pub async fn run_recovery_key_command(command: RecoveryKeyCommand, options: &Glo
         RecoveryKeyCommand::Create { name } => {
             let session = Session::open(options)?;
             let status = session.drive.get_status().await?;
-            let request = InvitationRequest {
-                member: status.member,
-                role: None,
-                kind: PeerKind::Laptop,
-                max_uses: 1,
-                ttl_seconds: TICKET_TTL_SECONDS,
-            };
+            let request = InvitationRequest::new(status.member, PeerKind::Laptop, TICKET_TTL_SECONDS);
             let ticket = retry_change(&session, |options| session.drive.create_invitation(request.clone(), options))
                 .await?
                 .ticket;

@@ -7,13 +7,14 @@ use indicatif::ProgressBar;
 use meshdrive_client::retry_write;
 use meshdrive_client::shapefile::{PartName, PartRestore, ShapefileRestore};
 use meshdrive_client::trees::{
-    Baseline, TreeMarks, TreeStep, build_expired_error, plan_restore, plan_undeletion, restore_ancestors,
-    stream_history,
+    Baseline, TreeChange, TreeMarks, TreeStep, build_expired_error, plan_member_restore, plan_restore, plan_undeletion,
+    report_unreadable_volumes, restore_ancestors, stream_history,
 };
 use meshdrive_core::interface::{
     Drive, DriveError, DriveResult, FileKind, MoveTracing, ReadOptions, VersionInfo, WriteOptions,
 };
 use meshdrive_core::path::DrivePath;
+use serde_json::json;
 
 use super::remove::forget_bases;
 use crate::arguments::{parse_drive_path, parse_time, parse_version};
@@ -37,6 +38,12 @@ pub struct RestoreArguments {
     /// Restore a directory with everything in it, and delete what was created in it since
     #[arg(long, short, short_alias = 'R')]
     recursive: bool,
+    /// Undo only the changes of this member, and list the files that others have saved since
+    #[arg(long, value_name = "NAME", requires_all = ["recursive", "since"], conflicts_with = "at")]
+    member: Option<String>,
+    /// With --member, undo the changes from this time on
+    #[arg(long, value_name = "TIME", value_parser = parse_time, requires = "member")]
+    since: Option<i64>,
     /// List the changes without making them
     #[arg(long, short = 'n')]
     dry_run: bool,
@@ -50,15 +57,20 @@ pub async fn restore_path(session: &Session, arguments: RestoreArguments) -> Res
 
 async fn restore_tree(session: &Session, arguments: &RestoreArguments) -> Result<()> {
     let (RestoreArguments { path, batch, dry_run, .. }, Session { drive, timeout, .. }) = (arguments, session);
-    let plan = match arguments.at {
-        Some(time_ns) if *dry_run => plan_restore(drive, path, time_ns, &Baseline::Listing, *timeout).await,
-        Some(time_ns) => {
+    let plan = match (arguments.member.as_deref().zip(arguments.since), arguments.at) {
+        (Some(selection), _) => plan_member_restore(drive, path, selection, &Baseline::Listing, *timeout).await,
+        (_, Some(time_ns)) if *dry_run => plan_restore(drive, path, time_ns, &Baseline::Listing, *timeout).await,
+        (_, Some(time_ns)) => {
             let marks = TreeMarks::create(drive, std::slice::from_ref(path), *timeout).await.context(path.clone())?;
             plan_restore(drive, path, time_ns, &Baseline::Marks(marks), *timeout).await
         }
-        None => plan_undeletion(drive, path, *timeout).await,
+        (None, None) => plan_undeletion(drive, path, *timeout).await,
     };
-    let plan = plan.context(path.clone())?;
+    let plan = report_unreadable_volumes(drive, drive, path, plan, *timeout).await.context(path.clone())?;
+    for kept in &plan.kept_entries {
+        let result = json!({"path": kept.path, "action": "keep", "reason": kept.reason});
+        session.format.print_result(&result, format!("keep {}: {}", kept.path, kept.reason))?;
+    }
     let bases = &session.open_base_versions().await?;
     let outcomes = plan.run_steps(batch.select_job_count()?, |step| run_step(session, bases, step, *dry_run));
     let unchanged_files = futures::stream::iter(0..plan.unchanged_count).map(|_| Ok(Outcome::Unchanged));
@@ -68,15 +80,18 @@ async fn restore_tree(session: &Session, arguments: &RestoreArguments) -> Result
         .await
 }
 
+fn print_change(session: &Session, change: &TreeChange) -> std::io::Result<()> {
+    let suffix = if change.kind == FileKind::Directory { "/" } else { "" };
+    let source = change.from.as_ref().map(|from| format!("{from}/ to ")).unwrap_or_default();
+    session.format.print_result(change, format!("{} {source}{}{suffix}", format_variant(change.action), change.path))
+}
+
 async fn run_step(session: &Session, bases: &BaseVersionStore, step: &TreeStep, is_dry_run: bool) -> Result<Outcome> {
     let (changes, mut outcomes) = (step.get_changes(), Vec::new());
     if is_dry_run {
         step.simulate().context(changes[0].path.clone())?;
         for change in changes {
-            let suffix = if change.kind == FileKind::Directory { "/" } else { "" };
-            session
-                .format
-                .print_result(change, format!("{} {}{suffix}", format_variant(change.action), change.path))?;
+            print_change(session, change)?;
             outcomes.push(Outcome::Planned(0));
         }
     } else {
@@ -91,6 +106,7 @@ async fn run_step(session: &Session, bases: &BaseVersionStore, step: &TreeStep, 
                 .with_context(|| format!("saved only together: {}", list_paths()))
                 .context(changes[0].path.clone())?,
         };
+        changes.iter().filter(|change| change.from.is_some()).try_for_each(|change| print_change(session, change))?;
         for saved in versions {
             if saved.deleted {
                 forget_bases(session, bases, &saved.path, saved.version - 1).await;

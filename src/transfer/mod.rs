@@ -4,7 +4,6 @@ pub mod batch;
 pub mod bulk_fetch;
 pub mod coalescer;
 pub mod congestion;
-pub mod copy_origin;
 pub mod directory_modes;
 pub mod directory_syncs;
 pub mod download;

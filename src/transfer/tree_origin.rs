@@ -8,25 +8,13 @@ use std::path::{Path, PathBuf};
 use anyhow::Result;
 use meshdrive_core::path::DrivePath;
 use meshdrive_platform::get_path_status;
-use serde::{Deserialize, Serialize};
 
 use super::local_tree::list_drive_mount_points;
 use crate::base_versions::BaseVersionStore;
-use crate::copy_records::{CopyRecords, get_time_ns};
+use crate::copy_records::{CopyRecords, TreeOrigin, get_time_ns};
 
 /// The times of a file system can be this far behind the system clock.
 const CLOCK_TICK_NS: i64 = 20_000_000;
-
-/// The last `get -r` to one local directory.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct TreeOrigin {
-    /// Identifies the drive and the path on it.
-    source_hash: [u8; 32],
-    directory_created_ns: Option<i64>,
-    /// When a `get -r` last fetched a past state or another source, or found an older directory.
-    restarted_ns: i64,
-    finished_ns: i64,
-}
 
 fn read_created_ns(directory: &Path) -> Option<i64> {
     get_path_status(directory).ok()?.created_ns

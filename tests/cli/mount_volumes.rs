@@ -7,7 +7,7 @@ use meshdrive_testbed::{Fleet, FleetSpec, Peer, PeerKind};
 use crate::mounted_user::{MountedUser, launch_mounted_drive};
 use crate::user::{BINARY, User, assert_contains};
 
-async fn mount_drive(peer: &Peer) -> Result<MountedUser> {
+pub async fn mount_drive(peer: &Peer) -> Result<MountedUser> {
     MountedUser::mount(User::create(Some(peer.data_directory.clone()))?).await
 }
 
@@ -20,7 +20,7 @@ async fn wait_until_cut_off(user: &User, directory: &str) -> Result<()> {
 }
 
 /// Returns a script that defines `dav METHOD PATH [CURL_OPTION...]`, which prints the status of that request to `peer`.
-fn define_dav(peer: &Peer) -> Result<String> {
+pub fn define_dav(peer: &Peer) -> Result<String> {
     let (token, address) = (peer.read_token()?, &peer.spec.listen);
     Ok(format!(
         r#"dav() {{ method=$1; path=$2; shift 2

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use clap::Parser;
 use futures::future::try_join_all;
-use meshdrive_testbed::uploads::{UploadOptions, UploadReport, measure_uploads};
+use meshdrive_testbed::uploads::{UploadOptions, measure_uploads};
 use meshdrive_testbed::wan::{LinkClass, Profile, WanConfig};
 use meshdrive_testbed::{Client, Fleet, FleetSpec, LaunchOptions};
 
@@ -61,17 +61,11 @@ async fn reads_that_queue_for_longer_than_their_timeout_succeed() -> Result<()> 
     Ok(())
 }
 
-/// Runs `meshdrive-testbed uploads` with `arguments`, and checks that every file was saved with one attempt.
-async fn run_upload(arguments: &str) -> Result<UploadReport> {
+/// Runs `meshdrive-testbed uploads` with `arguments`, and checks that every file was saved with one attempt and one copy.
+async fn check_upload(arguments: &str) -> Result<()> {
     let arguments = ["uploads", "--binary", BINARY, "--time-limit", "300s"].into_iter().chain(arguments.split(' '));
     let report = measure_uploads(&UploadOptions::try_parse_from(arguments)?).await?;
     assert_eq!((report.saved_count, report.failed_save_count), (report.file_count, 0), "{report:?}");
-    Ok(report)
-}
-
-/// Like [`run_upload`], and checks that one copy has left the site.
-async fn check_upload(arguments: &str) -> Result<()> {
-    let report = run_upload(arguments).await?;
     // The idle traffic counts too, and a busy machine sends it for longer. One repeated file would exceed this.
     assert!(report.count_copies() < 1.3, "{report:?}");
     Ok(())
@@ -92,7 +86,5 @@ async fn bursts_of_two_laptops_that_take_several_timeouts_are_saved() -> Result<
 #[tokio::test]
 #[ignore = "needs root, for the WAN emulator"]
 async fn upload_survives_an_outage_and_the_crashes_of_both_ends_of_its_site_tunnel() -> Result<()> {
-    // A known issue: some runs send more than 1.3 copies. Use `check_upload` again when that is fixed.
-    let arguments = "--interface burst --rates 8 --files 24 --sizes 200KB,2MB,200KB,5MB --fault-duration 4s";
-    run_upload(arguments).await.map(drop)
+    check_upload("--interface burst --rates 8 --files 24 --sizes 200KB,2MB,200KB,5MB --fault-duration 4s").await
 }

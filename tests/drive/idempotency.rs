@@ -1,5 +1,8 @@
 //! A used idempotency key returns the first result only for the same method and body.
 
+use std::cell::Cell;
+use std::time::Instant;
+
 use anyhow::Result;
 use bytes::Bytes;
 use futures::future::join_all;
@@ -112,11 +115,21 @@ async fn one_of_two_concurrent_appends_with_one_key_is_saved() -> Result<()> {
     let (_fleet, drives) = launch_drives(FleetSpec::new(2, 4, 0)).await?;
     let path = save_file(&drives[0], "log", None, b"").await?.path;
     let format_line = |index| format!("{index:04}\n");
-    let appends = (0..2 * KEY_COUNT).map(|index| {
+    // The appends queue at one log, and give up after three quarters of their timeout. On a slow machine some do, and
+    // those are retried for as long as others finish.
+    let finished_count = Cell::new(0);
+    let append_line = async |index: usize| loop {
         let (body, options) = (Bytes::from(format_line(index)).into(), build_options(&(index / 2).to_string()));
-        drives[index % drives.len()].write_file(&path, WriteMode::Append, body, options)
-    });
-    let results = join_all(appends).await;
+        let (start_time, earlier_count) = (Instant::now(), finished_count.get());
+        let result = drives[index % drives.len()].write_file(&path, WriteMode::Append, body, options).await;
+        let has_timed_out = matches!(result, Err(DriveError::Unavailable(_) | DriveError::OutcomeUnknown))
+            && start_time.elapsed() >= LONG_TIMEOUT * 3 / 4;
+        if !has_timed_out || finished_count.get() == earlier_count {
+            finished_count.update(|count| count + usize::from(!has_timed_out));
+            return result;
+        }
+    };
+    let results = join_all((0..2 * KEY_COUNT).map(append_line)).await;
     let content = String::from_utf8(read_latest(&drives[0], "log").await?)?;
     for (index, result) in results.iter().enumerate() {
         let is_saved = content.contains(&format_line(index));

@@ -2,6 +2,7 @@
 
 mod appends;
 mod deltas;
+mod extended_attributes;
 mod idempotency;
 mod large_transfers;
 mod moves;

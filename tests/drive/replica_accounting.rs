@@ -139,9 +139,13 @@ async fn status_names_a_server_and_a_laptop_that_run_twice() -> Result<()> {
         copies.push(copy);
     }
     retry_until_ok(LONG_TIMEOUT, async || {
-        let problems = drives[8].get_status().await?.problems;
-        let problem = problems.iter().find(|problem| problem.code == "duplicate_identity");
-        ensure!(problem.is_some_and(|problem| problem.detail.ends_with(": server-6, laptop-0")), "{problems:?}");
+        // Some of these servers get no heartbeat from server-6.
+        for index in (0..6).chain([8]) {
+            let problems = drives[index].get_status().await?.problems;
+            let problem = problems.iter().find(|problem| problem.code == "duplicate_identity");
+            let names_both = problem.is_some_and(|problem| problem.detail.ends_with(": server-6, laptop-0"));
+            ensure!(names_both, "peer {index}: {problems:?}");
+        }
         Ok(())
     })
     .await

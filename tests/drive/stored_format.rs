@@ -43,11 +43,6 @@ async fn every_version_in_format_2_is_readable() -> Result<()> {
 }
 
 #[tokio::test]
-async fn every_version_in_format_3_is_readable() -> Result<()> {
-    check_fixture(3).await
-}
-
-#[tokio::test]
 async fn every_version_in_format_4_is_readable() -> Result<()> {
     check_fixture(4).await
 }

@@ -1,4 +1,5 @@
 //! A removed member with all its keys and every peer's stored data decrypts the earlier versions and nothing else.
+//! The same holds for a member that has left a volume's list. Servers, guests and unlisted members decrypt none of that volume.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -12,12 +13,13 @@ use meshdrive_core::content_tree::{ObjectSource, Tree, list_chunks, read_range};
 use meshdrive_core::encryption::{SecretKey, TAG_LENGTH};
 use meshdrive_node::provision::DataDirectory;
 use meshdrive_testbed::client::{Body, sum_metric};
+use meshdrive_testbed::fleet::ADMIN_MEMBER;
 use meshdrive_testbed::wan::{LinkClass, Profile, WanConfig};
 use meshdrive_testbed::{Fleet, FleetSpec, LaunchOptions, Peer, retry_until_ok};
 use walkdir::WalkDir;
 
 use crate::stored_data::StoredData;
-use crate::support::{BINARY, TIMEOUT, create_spec, run_meshdrive};
+use crate::support::{BINARY, TIMEOUT, add_peer, create_spec, run_meshdrive};
 
 const CHUNK_SIZE: usize = 64 << 10;
 /// Exceeds the socket's buffers, so the writer has encrypted chunks once the client has sent this much.
@@ -95,9 +97,9 @@ async fn read_tree(tree: Tree, stored: &Arc<StoredData>) -> Result<Vec<u8>> {
 }
 
 async fn decrypt_entries(stored: &Arc<StoredData>, removed: &DataDirectory) -> Result<DecryptedData> {
-    let (drive_keys, mut decrypted) = (stored.unwrap_drive_keys(removed)?, DecryptedData::default());
+    let (keys, mut decrypted) = (stored.unwrap_keys(removed)?, DecryptedData::default());
     for (file_key, entry) in stored.list_entries(removed) {
-        let Some(manifest) = drive_keys.iter().find_map(|key| entry.manifest.open(key, (file_key, entry.version)).ok())
+        let Some(manifest) = keys.iter().find_map(|key| entry.manifest.open(key, (file_key, entry.version)).ok())
         else {
             decrypted
                 .sealed_versions
@@ -162,31 +164,82 @@ async fn fast_proposal_of_a_stale_writer_leaves_nothing_under_the_old_key() -> R
     check_secrecy(&fleet, &fleet.peers[7], 1).await
 }
 
+#[tokio::test]
+async fn each_peer_decrypts_only_its_volumes_from_the_state_of_all() -> Result<()> {
+    let mut spec = create_spec(4, 5).with_chunk_size(CHUNK_SIZE as u32);
+    spec.peers[4].member = ADMIN_MEMBER.to_owned();
+    let guest_spec = spec.peers.remove(8);
+    let mut fleet = Fleet::launch(BINARY, spec).await?;
+    let admin = &fleet.peers[4].data_directory.clone();
+    run_meshdrive(admin, "volume create hr --access user-1:write --access user-2:read").await?;
+    run_meshdrive(admin, "volume create north --access everyone:write").await?;
+    let ticket = run_meshdrive(admin, "invite visitor --guest").await?;
+    run_meshdrive(admin, "volume grant north visitor read").await?;
+    fleet.peers.push(add_peer(&fleet, &format!("join {ticket}"), &guest_spec).await?);
+    let [server, _, _, _, _, writer, revoked, unlisted, guest] = &fleet.peers[..] else { unreachable!() };
+    retry_until_ok(TIMEOUT, || run_meshdrive(&guest.data_directory, "ls north")).await?;
+    for (directory, name) in [("", "memo"), ("north/", "map"), ("hr/", "salaries")] {
+        writer.client.create(&format!("{directory}{name}"), create_content(name)).with_timeout(TIMEOUT).await?;
+    }
+
+    run_meshdrive(admin, "volume revoke hr user-2").await?;
+
+    writer.client.append("hr/salaries", LATER_MARKER).with_timeout(TIMEOUT).await?;
+    writer.client.create(&format!("hr/{LATER_MARKER}/{LATER_MARKER}"), LATER_MARKER).with_timeout(TIMEOUT).await?;
+    // The copy has the same bytes as an earlier version, and must not share its keys.
+    run_meshdrive(&writer.data_directory, "cp memo hr/copy").await?;
+    let found = run_meshdrive(&writer.data_directory, &format!("find {LATER_MARKER}")).await?;
+    assert_eq!(found.lines().count(), 2, "{found}");
+    let stored = open_stopped_fleet(&fleet)?;
+    let cases: [(_, &[&str], _); 4] = [
+        (revoked, &["hr", "north", "memo", "map", "salaries"], 3),
+        (unlisted, &["hr", "north", "memo", "map"], 4),
+        (server, &["hr", "north", "memo", "map"], 4),
+        (guest, &["map"], 5),
+    ];
+    for (peer, names, sealed_count) in cases {
+        let get_content = |name| if ["hr", "north"].contains(&name) { Vec::new() } else { create_content(name) };
+        let expected = names.iter().map(|&name| (name.to_owned(), get_content(name))).collect();
+        check_decrypted_files(&stored, peer, expected, sealed_count).await?;
+    }
+    Ok(())
+}
+
 /// Stops `fleet`, and checks that the keys of `removed` open [`EARLIER_NAMES`] and none of the later versions.
 async fn check_secrecy(fleet: &Fleet, removed: &Peer, later_version_count: usize) -> Result<()> {
+    let expected = BTreeSet::from(EARLIER_NAMES.map(|name| (name.to_owned(), create_content(name))));
+    check_decrypted_files(&open_stopped_fleet(fleet)?, removed, expected, later_version_count).await
+}
+
+/// Stops `fleet`, and checks that none of its files has [`LATER_MARKER`].
+fn open_stopped_fleet(fleet: &Fleet) -> Result<Arc<StoredData>> {
     fleet.kill_all()?;
     for file in WalkDir::new(&fleet.directory).into_iter().flatten().filter(|entry| entry.file_type().is_file()) {
         let has_plaintext =
             fs::read(file.path())?.windows(LATER_MARKER.len()).any(|window| window == LATER_MARKER.as_bytes());
         assert!(!has_plaintext, "{} holds plaintext", file.path().display());
     }
-    let stored = Arc::new(StoredData::open(&fleet.peers)?);
-    let decrypted = decrypt_entries(&stored, &DataDirectory::open(&removed.data_directory)?).await?;
-    let expected = BTreeSet::from(EARLIER_NAMES.map(|name| (name.to_owned(), create_content(name))));
+    Ok(Arc::new(StoredData::open(&fleet.peers)?))
+}
+
+/// Checks that the keys of `peer` open the `expected` names and contents, and no chunk of `sealed_count` other versions.
+async fn check_decrypted_files(
+    stored: &Arc<StoredData>,
+    peer: &Peer,
+    expected: BTreeSet<(String, Vec<u8>)>,
+    sealed_count: usize,
+) -> Result<()> {
+    let decrypted = decrypt_entries(stored, &DataDirectory::open(&peer.data_directory)?).await?;
     assert!(
         decrypted.files == expected,
         "decrypted {:?}",
         Vec::from_iter(decrypted.files.iter().map(|(name, bytes)| (name, bytes.len())))
     );
-    assert_eq!(decrypted.sealed_versions.len(), later_version_count);
+    assert_eq!(decrypted.sealed_versions.len(), sealed_count);
     for &root in decrypted.sealed_versions.iter().flatten().filter(|object| object.height == 0) {
         let size = (stored.get_object(root).await?.len() - TAG_LENGTH) as u64;
         for key in decrypted.chunk_keys.iter().cloned() {
-            assert!(
-                read_tree(Tree::new(root, key, size), &stored).await.is_err(),
-                "an old key opens chunk {}",
-                root.id
-            );
+            assert!(read_tree(Tree::new(root, key, size), stored).await.is_err(), "an old key opens chunk {}", root.id);
         }
     }
     Ok(())

@@ -7,23 +7,24 @@ use std::sync::Arc;
 use anyhow::Result;
 use async_trait::async_trait;
 use bytes::Bytes;
+use meshdrive_core::chunk_store::ChunkStore;
 use meshdrive_core::content::TreeRoot;
 use meshdrive_core::content_tree::{ContentError, ObjectSource, list_children};
 use meshdrive_core::encryption::SecretKey;
 use meshdrive_core::entry::Entry;
 use meshdrive_core::environment::{Database, Environment, Table};
-use meshdrive_core::ids::FileKey;
+use meshdrive_core::ids::{DirectoryId, FileKey};
 use meshdrive_core::record::SignedRecord;
 use meshdrive_core::roster::Roster;
 use meshdrive_node::provision::DataDirectory;
 use meshdrive_roster::RosterStore;
 use meshdrive_simenv::Simulation;
-use meshdrive_store::{ChunkStore, ChunkStoreOptions, SqliteDatabase};
+use meshdrive_store::{PackStore, PackStoreOptions, SqliteDatabase};
 use meshdrive_testbed::Peer;
 
 pub struct StoredData {
     databases: Vec<Arc<dyn Database>>,
-    chunk_stores: Vec<Arc<ChunkStore>>,
+    chunk_stores: Vec<Arc<PackStore>>,
 }
 
 impl StoredData {
@@ -31,20 +32,24 @@ impl StoredData {
         let (mut databases, mut chunk_stores) = (Vec::new(), Vec::new());
         for state in peers.iter().map(Peer::get_state_directory) {
             let database: Arc<dyn Database> = SqliteDatabase::open(&state.join("metadata.sqlite"), 1 << 20)?;
-            let options = ChunkStoreOptions { cache_quota: 1 << 30, memory_cache_bytes: 1 << 20 };
-            chunk_stores.push(ChunkStore::open(&state.join("chunks"), database.clone(), options)?);
+            let options = PackStoreOptions { cache_quota: 1 << 30, memory_cache_bytes: 1 << 20 };
+            chunk_stores.push(PackStore::open(&state.join("chunks"), database.clone(), options)?);
             databases.push(database);
         }
         Ok(Self { databases, chunk_stores })
     }
 
-    /// Returns every drive key that the identity in `directory` unwraps from the first peer's roster log.
-    pub fn unwrap_drive_keys(&self, directory: &DataDirectory) -> Result<Vec<SecretKey>> {
+    /// Returns every drive key and volume key that the identity in `directory` unwraps from the first peer's roster log.
+    pub fn unwrap_keys(&self, directory: &DataDirectory) -> Result<Vec<SecretKey>> {
         let simulation = Simulation::new(0);
         let environment =
             Environment { database: self.databases[0].clone(), ..simulation.start_peer(directory.peer_id) };
         let store = RosterStore::start(environment, &directory.genesis, directory.identity.derive_grant_seed())?;
-        Ok((1..=store.get_roster().key_version).filter_map(|key_version| store.get_drive_key(key_version)).collect())
+        let roster = store.get_roster();
+        let tops =
+            roster.iterate_volumes().map(|volume| DirectoryId::for_volume_root(volume.id)).chain([DirectoryId::ROOT]);
+        let key_ids = tops.flat_map(|top| (1..=roster.key_version).map(move |key_version| (top, key_version)));
+        Ok(key_ids.filter_map(|(top, key_version)| store.get_manifest_key(top, key_version)).collect())
     }
 
     /// Returns the entries of the signed records at any offset of any row, so undecided votes count too.

@@ -3,21 +3,22 @@
 set -euo pipefail
 
 # Base versions are stored by absolute path, and the roster has fixed ports, so each run has its own namespaces.
+# The end of its process namespace also ends the background processes of `setup`.
 if [[ ! -v HAS_OWN_NAMESPACES ]]; then
-    HAS_OWN_NAMESPACES=1 exec unshare --mount --net bash "$0" "$@"
+    HAS_OWN_NAMESPACES=1 exec unshare --mount --net --pid --fork --kill-child --mount-proc bash "$0" "$@"
 fi
 ip link set lo up
 mount -t tmpfs tmpfs /mnt
 mkdir /mnt/bin /mnt/home
 cp "$1" /mnt/bin/meshdrive
+SCRIPT_DIRECTORY=$(realpath "$(dirname "$0")")
 FIXTURE=$(realpath --canonicalize-missing "$2")
 unset XDG_DATA_HOME "${!MESHDRIVE_@}"
-export FIXTURE HOME=/mnt/home PATH=/mnt/bin:$PATH
+export FIXTURE SCRIPT_DIRECTORY HOME=/mnt/home PATH=/mnt/bin:$PATH
 cd
 readonly CLUSTER_DIRECTORY=$HOME/.local/share/meshdrive/cluster
 trap 'echo "Line $LINENO, called from line ${BASH_LINENO[0]}, failed: $BASH_COMMAND" >&2; tail -n 5 /mnt/*.log >&2' ERR
 set -o errtrace
-trap 'jobs -p | xargs -r kill 2> /dev/null || true; wait' EXIT
 
 # Repeats the command in the arguments until it succeeds, for about 120 s.
 wait_until() {
@@ -36,6 +37,7 @@ expect_exit_code() {
 }
 
 start_servers() {
+    rm -f /mnt/cluster.log
     meshdrive cluster up > /mnt/cluster.log 2>&1 &
     wait_until grep Ctrl-C /mnt/cluster.log
 }
@@ -46,6 +48,7 @@ start_laptop() {
 
 # Mounts the drive with the timeout $1.
 start_mount() {
+    rm -f /mnt/mount.log
     meshdrive mount drive --timeout "$1" > /mnt/mount.log 2>&1 &
     wait_until grep 'is mounted' /mnt/mount.log
 }

@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use async_trait::async_trait;
+use meshdrive_core::access::AccessLevel;
 use meshdrive_core::interface::{
-    Administration, AuditPage, ChangeOptions, DirectoryPage, DriveResult, DriveSettings, FileId, Invitation,
-    InvitationRequest, KeyRotation, MemberInfo, NewVolume, PageRequest, PeerInfo, PinAction, PurgeReport,
+    Administration, AuditPage, ChangeOptions, DirectoryPage, DriveResult, DriveSettings, FileId, GroupInfo, Invitation,
+    InvitationRequest, KeyRotation, MemberInfo, MountStatus, NewVolume, PageRequest, PeerInfo, PinAction, PurgeReport,
     RecoveryRequest, RelayAddress, RelayReport, RemovalRequest, Role, RollbackReport, ServerPins, SettingsChange,
     SiteConnectivity, Status, SyncStatus, TicketInfo, UndoneList, VolumeInfo, VolumeSettings, WriteOptions,
 };
@@ -15,8 +16,8 @@ use reqwest::Method;
 use crate::HttpDrive;
 use crate::call::{Call, convert_error};
 use crate::wire::{
-    ConnectivityList, DriveIdentity, EmptyReply, MemberList, PeerList, PurgeRequest, RoleChange, SitePinList,
-    SiteQuery, SyncList, TicketList, VolumeList, encode_segment,
+    AccessGrant, ConnectivityList, DriveIdentity, EmptyReply, ExpiryChange, GroupList, MemberList, PeerList,
+    PurgeRequest, RoleChange, SitePinList, SiteQuery, SyncList, TicketList, VolumeList, encode_segment,
 };
 
 impl Call<'_> {
@@ -72,6 +73,15 @@ impl Administration for HttpDrive {
 
     async fn report_sync(&self, status: SyncStatus) -> DriveResult<()> {
         Call::new(self, Method::POST, "/v1/syncs").with_json(&status).receive_json::<EmptyReply>().await.map(drop)
+    }
+
+    async fn report_mount(&self, status: MountStatus) -> DriveResult<()> {
+        Call::new(self, Method::POST, "/v1/mounts").with_json(&status).receive_json::<EmptyReply>().await.map(drop)
+    }
+
+    async fn dismiss_mass_changes(&self, peer: &str, timeout: Duration) -> DriveResult<()> {
+        let call = Call::new(self, Method::DELETE, &format!("/v1/peers/{}/mass-changes", encode_segment(peer)));
+        call.with_timeout(timeout).receive_json::<EmptyReply>().await.map(drop)
     }
 
     async fn list_members(&self) -> DriveResult<Vec<MemberInfo>> {
@@ -167,6 +177,60 @@ impl Administration for HttpDrive {
     ) -> DriveResult<VolumeInfo> {
         let call = Call::new(self, Method::PATCH, &format!("/v1/volumes/{}", encode_segment(name)));
         call.with_json(&settings).with_change_options(options)?.receive_json().await
+    }
+
+    async fn set_volume_access(
+        &self,
+        name: &str,
+        principal: &str,
+        level: Option<AccessLevel>,
+        options: ChangeOptions,
+    ) -> DriveResult<VolumeInfo> {
+        let route = format!("/v1/volumes/{}/access/{}", encode_segment(name), encode_segment(principal));
+        let call = match level {
+            Some(level) => Call::new(self, Method::PUT, &route).with_json(&AccessGrant { level }),
+            None => Call::new(self, Method::DELETE, &route),
+        };
+        call.with_change_options(options)?.receive_json().await
+    }
+
+    async fn rotate_volume_key(&self, name: &str, options: ChangeOptions) -> DriveResult<VolumeInfo> {
+        let call = Call::new(self, Method::POST, &format!("/v1/volumes/{}/rotations", encode_segment(name)));
+        call.with_change_options(options)?.receive_json().await
+    }
+
+    async fn list_groups(&self) -> DriveResult<Vec<GroupInfo>> {
+        Ok(Call::new(self, Method::GET, "/v1/groups").receive_json::<GroupList>().await?.groups)
+    }
+
+    async fn set_group_member(
+        &self,
+        group: &str,
+        member: &str,
+        is_member: bool,
+        options: ChangeOptions,
+    ) -> DriveResult<()> {
+        let method = if is_member { Method::PUT } else { Method::DELETE };
+        let call = Call::new(
+            self,
+            method,
+            &format!("/v1/groups/{}/members/{}", encode_segment(group), encode_segment(member)),
+        );
+        call.with_change_options(options)?.receive_json::<EmptyReply>().await.map(drop)
+    }
+
+    async fn set_member_expiry(
+        &self,
+        member: &str,
+        expires_ns: Option<i64>,
+        options: ChangeOptions,
+    ) -> DriveResult<()> {
+        let call = Call::new(self, Method::PUT, &format!("/v1/members/{}/expiry", encode_segment(member)));
+        call.with_json(&ExpiryChange { expires_ns })
+            .with_change_options(options)?
+            .receive_json::<EmptyReply>()
+            .await
+            .map(drop)
     }
 
     async fn delete_volume(&self, name: &str, timeout: Duration) -> DriveResult<()> {

@@ -19,7 +19,6 @@ use meshdrive_core::interface::{
 use meshdrive_core::path::DrivePath;
 use reqwest::Method;
 
-use crate::HttpDrive;
 use crate::call::{Call, create_lost_reply_error};
 use crate::reader::HttpFileReader;
 use crate::request_body::{encode_edit, encode_file_set};
@@ -28,6 +27,7 @@ use crate::wire::{
     PatchQuery, PinList, ProblemDetails, SearchQuery, VersionList, VersionQuery, VersionStatusReply, WalkQuery,
     decode_contents,
 };
+use crate::{HttpDrive, POSSESSION_ROUTE, PossessionQuery};
 
 #[async_trait]
 impl Drive for HttpDrive {
@@ -283,5 +283,13 @@ fn decode_event(event: &Event) -> Option<DriveResult<VersionInfo>> {
         serde_json::from_str::<ProblemDetails>(&event.data).ok()?.into_error().map(Err)
     } else {
         serde_json::from_str(&event.data).ok().map(Ok)
+    }
+}
+
+impl HttpDrive {
+    /// Calls [`crate::PossessionStore::find_older_version`] on the peer.
+    pub async fn find_possession(&self, query: &PossessionQuery) -> DriveResult<Option<String>> {
+        let call = Call::new(self, Method::GET, POSSESSION_ROUTE).with_json(query);
+        call.receive_json().await
     }
 }

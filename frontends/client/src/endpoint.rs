@@ -10,8 +10,7 @@ use meshdrive_platform::SocketPath;
 use reqwest::header::{HeaderMap, USER_AGENT};
 use reqwest::{ClientBuilder, Method, RequestBuilder, StatusCode, Url, redirect};
 
-use crate::call::Call;
-use crate::{Interface, POSSESSION_ROUTE, PossessionQuery, ignore_absence};
+use crate::Interface;
 
 /// A peer, called over HTTP. Clones share their connections, which are opened on demand.
 #[derive(Clone)]
@@ -60,12 +59,6 @@ impl HttpDrive {
     /// Returns a clone whose reads and saves the peer attributes to `interface`.
     pub fn with_interface(&self, interface: Interface) -> Self {
         Self(self.0.clone(), interface)
-    }
-
-    /// Calls [`crate::PossessionStore::find_older_version`] on the peer. One of an earlier release has no such store.
-    pub async fn find_possession(&self, query: &PossessionQuery) -> DriveResult<Option<String>> {
-        let call = Call::new(self, Method::GET, POSSESSION_ROUTE).with_json(query);
-        Ok(ignore_absence(call.receive_json().await)?.flatten())
     }
 
     pub(crate) fn get_location(&self) -> &str {

@@ -62,7 +62,7 @@ impl DirectoryPager {
 }
 
 /// Returns all entries of one snapshot of the directory at `path`.
-pub(crate) async fn list_all_entries(
+pub async fn list_all_entries(
     drive: &dyn Drive,
     path: &DrivePath,
     options: ReadOptions,

@@ -35,7 +35,11 @@ const MAX_UNWRITTEN_ROWS: usize = 65_536;
 
 type RowKey = (ProcessKey, String);
 
-pub struct BaseStore(Mutex<StoreState>);
+pub struct BaseStore {
+    state: Mutex<StoreState>,
+    /// False if one process runs all programs, so that it shows nothing beyond the user's bases.
+    pub keeps_process_bases: bool,
+}
 
 struct StoreState {
     connection: Connection,
@@ -96,15 +100,15 @@ impl BaseStore {
         let mut state =
             StoreState { connection, process_table, unwritten_rows, processes, process_count_after_pruning: 0 };
         state.import_version_1(version_1_path, boot_id)?;
-        Ok(Self(Mutex::new(state)))
+        Ok(Self { state: Mutex::new(state), keeps_process_bases: true })
     }
 
     pub fn get_bases(&self, process: ProcessKey, file_id: &str) -> FileBases {
-        self.0.lock().read_bases(process, file_id)
+        self.state.lock().read_bases(process, file_id)
     }
 
     pub fn get_user_bases(&self, file_id: &str) -> Bases {
-        self.0.lock().read_row(&(USER_KEY, file_id.to_owned()))
+        self.state.lock().read_row(&(USER_KEY, file_id.to_owned()))
     }
 
     /// Returns the highest version of the file that the user has read or saved through any peer, or 0.
@@ -114,13 +118,13 @@ impl BaseStore {
 
     /// Applies `update`. A failure of the disk must not fail a read or a completed save, so it is only logged.
     pub fn update_bases(&self, process: ProcessKey, file_id: &str, update: impl FnOnce(&mut FileBases)) {
-        let mut state = self.0.lock();
+        let mut state = self.state.lock();
         let old_bases = state.read_bases(process, file_id);
         let mut bases = old_bases.clone();
         update(&mut bases);
         for (reader, old, new) in [(USER_KEY, old_bases.user, bases.user), (process, old_bases.program, bases.program)]
         {
-            if new != old {
+            if new != old && (self.keeps_process_bases || reader == USER_KEY) {
                 state.unwritten_rows.insert((reader, file_id.to_owned()), new);
             }
         }
@@ -246,7 +250,7 @@ mod tests {
         let [path, version_1_path] = ["bases.sqlite", "opened-v1"].map(|name| directory.path().join(name));
         let store = BaseStore::open_database(&path, &version_1_path, "b", Arc::new(ProcFiles)).unwrap();
         for (is_read_only, file_id) in [(true, "f"), (false, "g")] {
-            store.0.lock().connection.pragma_update(None, "query_only", is_read_only).unwrap();
+            store.state.lock().connection.pragma_update(None, "query_only", is_read_only).unwrap();
             store.update_bases(EDITOR, file_id, |bases| bases.record_read("1"));
             assert_eq!(list_read_etags(&store.get_bases(EDITOR, file_id).program), ["1"]);
         }

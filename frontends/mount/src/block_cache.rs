@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -37,6 +38,8 @@ pub struct BlockCache {
     blocks: Mutex<LruCache<(Etag, u64), Block>>,
     /// What has been read of each version, until that is all of it. The kernel's requests can arrive out of order.
     read_ranges: Mutex<LruCache<Etag, RangeSet<u64>>>,
+    /// Whether a read has begun since the last [`Self::clear_if_idle`].
+    is_in_use: AtomicBool,
 }
 
 /// Returns the number of blocks to fetch ahead of a reader that has read all of `run`.
@@ -52,13 +55,33 @@ fn count_blocks_ahead(run: Range<u64>) -> u64 {
 impl BlockCache {
     pub fn new(drive: Arc<dyn Drive>, timeout: Duration) -> Self {
         let (blocks, read_ranges) = (LruCache::new(CACHED_BLOCK_COUNT), LruCache::new(MAX_TRACKED_VERSIONS));
-        Self { drive, timeout, blocks: Mutex::new(blocks), read_ranges: Mutex::new(read_ranges) }
+        Self {
+            drive,
+            timeout,
+            blocks: Mutex::new(blocks),
+            read_ranges: Mutex::new(read_ranges),
+            is_in_use: false.into(),
+        }
+    }
+
+    pub fn set_capacity(&self, block_count: usize) {
+        self.blocks.lock().set_capacity(block_count);
+    }
+
+    /// Removes all blocks, unless one is being fetched or a read has begun since the last call.
+    pub fn clear_if_idle(&self) {
+        let mut blocks = self.blocks.lock();
+        let is_fetched = |(_, block): (_, &Block)| block.clone().now_or_never().is_some();
+        if !self.is_in_use.swap(false, Ordering::Relaxed) && blocks.iter().all(is_fetched) {
+            blocks.clear();
+        }
     }
 
     /// Returns `range` of `version`, clipped to its size.
     pub async fn read_range(&self, version: &VersionInfo, range: Range<u64>) -> DriveResult<Bytes> {
         let (mut offset, end) = (range.start, range.end.min(version.size));
         let mut parts = Vec::new();
+        self.is_in_use.store(true, Ordering::Relaxed);
         while offset < end {
             let (index, start) = (offset / BLOCK_BYTES, offset % BLOCK_BYTES);
             let block = self.request_block(version, index);

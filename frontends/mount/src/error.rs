@@ -65,6 +65,7 @@ fn select_errno(error: &DriveError) -> Errno {
         Unauthorized(_) | Forbidden(_) => Errno::EACCES,
         TooLarge(_) => Errno::EFBIG,
         NoSpace(_) => Errno::ENOSPC,
+        QuotaExceeded(_) => Errno::EDQUOT,
         Overloaded(_) | Unavailable(_) | CatchingUp(_) | OutcomeUnknown => Errno::EIO,
     }
 }

@@ -13,9 +13,9 @@ use fuser::asynchronous::{
     ReadResponse, RequestContext as Context, Result, StatfsResponse, WriteData,
 };
 use fuser::{
-    CopyFileRangeFlags, Errno, FileAttr, FileHandle, FileType, FopenFlags, Forget, Generation, INodeNo, InitFlags,
-    KernelConfig, LockOwner, LockType, Mode, OpenFlags, Owner, RenameFlags, SecurityContext, SetAttr, TimeOrNow,
-    WriteFlags,
+    Config, CopyFileRangeFlags, Errno, FileAttr, FileHandle, FileType, FopenFlags, Forget, Generation, INodeNo,
+    InitFlags, KernelConfig, LockOwner, LockType, Mode, MountOption, OpenFlags, Owner, RenameFlags, SecurityContext,
+    SessionACL, SetAttr, TimeOrNow, WriteFlags, XattrFlags,
 };
 use meshdrive_client::shapefile::PartName;
 use rustix::fs::OFlags;
@@ -36,8 +36,6 @@ const UNBUFFERED_IO_BYTES: u32 = 16;
 const SECTOR_BYTES: u64 = 512;
 /// One more than the longest link target that the kernel accepts, so that it refuses a longer one.
 const LINK_READ_BYTES: u64 = 4096;
-/// The extended attribute that names the holder of a file's lease.
-const LEASE_ATTRIBUTE: &str = "user.meshdrive.lease";
 /// `df` visits every mount, so a hung peer must not block it.
 const SPACE_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -58,12 +56,28 @@ fn convert_flags(flags: OpenFlags) -> OFlags {
     OFlags::from_bits_retain(flags.0.cast_unsigned())
 }
 
-fn describe_inode(inode: &Inode) -> FileAttr {
-    let state = inode.state.lock();
-    let metadata = Metadata { size: state.checkpointed_size.unwrap_or(state.metadata.size), ..state.metadata };
+pub fn create_mount_config(acl: SessionACL) -> Config {
+    let mut config = Config::default();
+    config.acl = acl;
+    config.mount_options = vec![
+        MountOption::FSName("meshdrive".to_owned()),
+        MountOption::DefaultPermissions,
+        MountOption::NoAtime,
+        MountOption::NoDev,
+        MountOption::NoSuid,
+    ];
+    config
+}
+
+/// `gateway_user_id` owns the files of a gateway. Samba refuses an open for full access unless the owner may execute the file.
+pub fn build_attributes(number: INodeNo, metadata: Metadata, gateway_user_id: Option<u32>) -> FileAttr {
+    let (uid, gid, mode) = match gateway_user_id {
+        Some(id) => (id, id, metadata.mode | rustix::fs::Mode::XUSR.bits()),
+        None => (rustix::process::getuid().as_raw(), rustix::process::getgid().as_raw(), metadata.mode),
+    };
     let modified_time = convert_to_system_time(metadata.modified_ns);
     FileAttr {
-        ino: inode.number,
+        ino: number,
         size: metadata.size,
         blocks: metadata.size.div_ceil(SECTOR_BYTES),
         atime: modified_time,
@@ -71,18 +85,25 @@ fn describe_inode(inode: &Inode) -> FileAttr {
         ctime: convert_to_system_time(metadata.changed_ns),
         crtime: modified_time,
         kind: select_file_type(metadata.kind, metadata.is_symlink),
-        perm: (metadata.mode & 0o7777) as u16,
+        perm: (mode & 0o7777) as u16,
         // For a directory, 1 tells `find` that the number of subdirectories is unknown.
-        nlink: u32::from(!state.is_detached),
-        uid: rustix::process::getuid().as_raw(),
-        gid: rustix::process::getgid().as_raw(),
+        nlink: 1,
+        uid,
+        gid,
         rdev: 0,
-        blksize: if state.shapefile_key.is_some() && state.saved.is_some() {
-            UNBUFFERED_IO_BYTES
-        } else {
-            PREFERRED_IO_BYTES
-        },
+        blksize: PREFERRED_IO_BYTES,
         flags: 0,
+    }
+}
+
+fn describe_inode(volume: &Volume, inode: &Inode) -> FileAttr {
+    let state = inode.state.lock();
+    let metadata = Metadata { size: state.checkpointed_size.unwrap_or(state.metadata.size), ..state.metadata };
+    let is_edited_part = state.shapefile_key.is_some() && state.saved.is_some();
+    FileAttr {
+        nlink: u32::from(!state.is_detached),
+        blksize: if is_edited_part { UNBUFFERED_IO_BYTES } else { PREFERRED_IO_BYTES },
+        ..build_attributes(inode.number, metadata, volume.get_gateway_user_id())
     }
 }
 
@@ -105,9 +126,16 @@ impl FuseAdapter {
     /// `cp` skips a file if `stat` showed another version than `open` then finds, so few names are not cached at all.
     fn describe_entry(&self, inode: &Inode) -> EntryResponse {
         let is_cached = inode.is_directory()
-            || !is_unit_file(inode) && self.0.inodes.lock().get_inode_count() >= MIN_CACHED_NAME_COUNT;
+            || !is_unit_file(inode)
+                && !self.0.is_gateway()
+                && self.0.inodes.lock().get_inode_count() >= MIN_CACHED_NAME_COUNT;
         let entry_ttl = if is_cached { SHORT_TTL } else { Duration::ZERO };
-        EntryResponse::new(select_attribute_ttl(inode, SHORT_TTL), entry_ttl, describe_inode(inode), Generation(0))
+        EntryResponse::new(
+            select_attribute_ttl(inode, SHORT_TTL),
+            entry_ttl,
+            describe_inode(&self.0, inode),
+            Generation(0),
+        )
     }
 
     /// Describes the entry `name` of `parent`, which is the same for all callers and was current in `epoch`.
@@ -121,7 +149,12 @@ impl FuseAdapter {
         if !self.0.grant_long_ttl(epoch, parent, name, inode) {
             return self.describe_entry(inode);
         }
-        EntryResponse::new(select_attribute_ttl(inode, LONG_TTL), LONG_TTL, describe_inode(inode), Generation(0))
+        EntryResponse::new(
+            select_attribute_ttl(inode, LONG_TTL),
+            LONG_TTL,
+            describe_inode(&self.0, inode),
+            Generation(0),
+        )
     }
 
     /// Returns false if `builder` is full.
@@ -142,7 +175,7 @@ impl FuseAdapter {
         let own_number = if is_shared { inode.serial_number } else { inode.number };
         let ino = self.0.find_first_serial_number(context.pid(), inode).unwrap_or(own_number);
         let ttl = select_attribute_ttl(inode, self.0.kernel_entries.select_ttl(inode.number));
-        AttrResponse::new(ttl, FileAttr { ino, ..describe_inode(inode) })
+        AttrResponse::new(ttl, FileAttr { ino, ..describe_inode(&self.0, inode) })
     }
 
     /// Describes a `fcntl` request for the bytes from `start` to `last`.
@@ -159,12 +192,32 @@ impl FuseAdapter {
     }
 
     async fn set_lock(&self, context: &Context, request: FileLock, is_non_blocking: bool) -> Result<()> {
-        match self.0.try_set_lock(context.pid(), &request).await.map_err(Errno::from) {
+        self.0.acquire_lock_lease(context.pid(), &request).await?;
+        let result = match self.0.try_set_lock(context.pid(), &request).await.map_err(Errno::from) {
             Err(Errno::EAGAIN) if !is_non_blocking => {
                 context.interruptible(self.0.locks.wait_for_lock(&request)).await?
             }
             result => result,
-        }
+        };
+        result.and(self.0.release_lock_lease(request.handle).await)
+    }
+
+    /// After `ENOSYS` the kernel refuses each such call by itself.
+    fn require_gateway(&self) -> Result<()> {
+        if self.0.is_gateway() { Ok(()) } else { Err(Errno::ENOSYS) }
+    }
+
+    async fn change_extended_attribute(
+        &self,
+        context: &Context,
+        number: INodeNo,
+        change: (&OsStr, Option<&[u8]>),
+        must_exist: Option<bool>,
+    ) -> Result<()> {
+        self.require_gateway()?;
+        let result =
+            self.0.change_extended_attribute(context.pid(), &self.0.get_inode(number)?, change, must_exist).await;
+        result.map_err(|errno| self.0.translate_refusal(errno))
     }
 
     /// An inode's content changes only through this kernel, so its cached pages stay valid. They are dropped if the
@@ -204,7 +257,7 @@ impl AsyncFilesystem for FuseAdapter {
         if inode.is_directory()
             && self.0.inodes.lock().find_directory(&inode.get_path()).is_some_and(is_second_spelling)
         {
-            return Ok(EntryResponse::new(SHORT_TTL, Duration::ZERO, describe_inode(&inode), Generation(0)));
+            return Ok(EntryResponse::new(SHORT_TTL, Duration::ZERO, describe_inode(&self.0, &inode), Generation(0)));
         }
         let is_common = !is_unit_file(&inode)
             || PartName::parse(&inode.get_path()).is_some_and(|part| self.0.is_common_part(&part, &inode));
@@ -232,17 +285,37 @@ impl AsyncFilesystem for FuseAdapter {
     ) -> Result<AttrResponse> {
         let inode = self.0.get_inode(number)?;
         let modified_ns = changes.mtime.map(convert_to_nanoseconds).transpose()?;
-        let changes =
-            AttributeChanges { size: changes.size, mode: changes.mode.map(|mode| mode.bits().into()), modified_ns };
-        self.0.handle_setattr(context.pid(), &inode, handle, changes, clears_set_id_bits).await?;
+        let mode = changes.mode.map(|mode| mode.bits().into());
+        let changes = AttributeChanges { size: changes.size, mode, modified_ns, extended_attributes: None };
+        let result = self.0.handle_setattr(context.pid(), &inode, handle, changes, clears_set_id_bits).await;
+        result.map_err(|errno| self.0.translate_refusal(errno))?;
         Ok(self.describe_attributes(context, &inode).await)
     }
 
     async fn getxattr(&self, _: &Context, number: INodeNo, name: &OsStr) -> Result<Vec<u8>> {
-        if name != LEASE_ATTRIBUTE {
-            return Err(Errno::ENOTSUP);
-        }
-        Ok(self.0.describe_lease_holder(&self.0.get_inode(number)?.get_path()).await?.into_bytes())
+        Ok(self.0.read_extended_attribute(&*self.0.get_inode(number)?, name).await?)
+    }
+
+    async fn listxattr(&self, _: &Context, number: INodeNo) -> Result<Vec<OsString>> {
+        self.require_gateway()?;
+        Ok(self.0.get_inode(number)?.get_extended_attributes().iterate_names().map(OsString::from).collect())
+    }
+
+    async fn setxattr(
+        &self,
+        context: &Context,
+        number: INodeNo,
+        name: &OsStr,
+        value: &[u8],
+        flags: XattrFlags,
+        _: bool,
+    ) -> Result<()> {
+        let must_exist = (!flags.is_empty()).then(|| flags.contains(XattrFlags::XATTR_REPLACE));
+        self.change_extended_attribute(context, number, (name, Some(value)), must_exist).await
+    }
+
+    async fn removexattr(&self, context: &Context, number: INodeNo, name: &OsStr) -> Result<()> {
+        self.change_extended_attribute(context, number, (name, None), Some(true)).await
     }
 
     async fn readlink(&self, _: &Context, number: INodeNo) -> Result<PathBuf> {
@@ -305,13 +378,14 @@ impl AsyncFilesystem for FuseAdapter {
         _: Owner,
         _: &[SecurityContext<'_>],
     ) -> Result<(EntryResponse, OpenResponse)> {
-        let (inode, handle) =
-            self.0.handle_create(context.pid(), (parent, name), mode.bits().into(), convert_flags(flags)).await?;
+        let result =
+            self.0.handle_create(context.pid(), (parent, name), mode.bits().into(), convert_flags(flags)).await;
+        let (inode, handle) = result.map_err(|errno| self.0.translate_refusal(errno))?;
         Ok((self.describe_entry(&inode), self.describe_handle(handle)?))
     }
 
     async fn unlink(&self, context: &Context, parent: INodeNo, name: &OsStr) -> Result<()> {
-        self.0.handle_unlink(context.pid(), (parent, name)).await
+        self.0.handle_unlink(context.pid(), (parent, name)).await.map_err(|errno| self.0.translate_refusal(errno))
     }
 
     async fn rmdir(&self, _: &Context, parent: INodeNo, name: &OsStr) -> Result<()> {
@@ -331,7 +405,9 @@ impl AsyncFilesystem for FuseAdapter {
         if !RenameFlags::RENAME_NOREPLACE.contains(flags) {
             return Err(Errno::EINVAL);
         }
-        self.0.handle_rename(context.pid(), (parent, name), (new_parent, new_name), flags.is_empty()).await
+        let result =
+            self.0.handle_rename(context.pid(), (parent, name), (new_parent, new_name), flags.is_empty()).await;
+        result.map_err(|errno| self.0.translate_refusal(errno))
     }
 
     async fn open(
@@ -343,7 +419,10 @@ impl AsyncFilesystem for FuseAdapter {
     ) -> Result<OpenResponse> {
         let flags = convert_flags(flags);
         let result = self.0.open_file(context.pid(), self.0.get_inode(number)?, flags).await;
-        let handle = self.0.record_read_result(context.pid(), result).await?;
+        let handle = match self.0.record_read_result(context.pid(), result).await {
+            Ok(handle) => handle,
+            Err(errno) => return Err(self.0.translate_open_error(context.pid(), errno).await),
+        };
         if clears_set_id_bits {
             self.0.clear_set_id_bits(context.pid(), &self.0.get_open_file(handle)?.inode).await?;
         }
@@ -382,13 +461,14 @@ impl AsyncFilesystem for FuseAdapter {
     ) -> Result<u32> {
         let file = self.0.get_open_file(handle)?;
         self.0.record_writing_thread(&file, context.pid()).await;
-        self.0.write_file(&file, offset, &data).await?;
+        self.0.write_file(&file, offset, &data).await.map_err(|error| self.0.translate_refusal(error))?;
         if write_flags.contains(WriteFlags::FUSE_WRITE_CACHE) {
             self.0.record_mapped_write(&file).await;
         }
         if write_flags.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID) {
             self.0.clear_set_id_bits(context.pid(), &file.inode).await?;
         }
+        self.0.schedule_lock_file_save(file);
         Ok(data.len() as u32)
     }
 
@@ -470,8 +550,11 @@ impl AsyncFilesystem for FuseAdapter {
     }
 
     async fn release(&self, _: INodeNo, handle: FileHandle, _: OpenFlags, _: Option<LockOwner>, _: bool) -> Result<()> {
+        let _pending_save = self.0.deferred_saves.token();
         self.0.locks.remove_locks(|lock| lock.handle == handle);
-        Ok(self.0.release_file(handle).await?)
+        let lease_result = self.0.release_lock_lease(handle).await;
+        self.0.release_file(handle).await?;
+        lease_result
     }
 
     async fn opendir(&self, context: &Context, number: INodeNo, _: OpenFlags) -> Result<OpenResponse> {

@@ -16,6 +16,7 @@ use std::sync::atomic::AtomicUsize;
 use fuser::{Errno, INodeNo};
 use hashlink::LruCache;
 use meshdrive_client::generate_idempotency_key;
+use meshdrive_core::entry::ExtendedAttributes;
 use meshdrive_core::ids::DirectoryId;
 use meshdrive_core::interface::{DriveError, Etag, FileId, FileKind, VersionInfo};
 use meshdrive_core::path::DrivePath;
@@ -154,6 +155,8 @@ pub struct InodeState {
     /// The file ID that the lease of a new file has reserved.
     pub reserved_file_id: Option<FileId>,
     pub metadata: Metadata,
+    /// Present while they may differ from those of `saved`.
+    pub changed_extended_attributes: Option<ExtendedAttributes>,
     /// Whether this mount deleted or replaced the file. Its changes are then never saved.
     pub is_detached: bool,
     /// Whether the only process that had the file open has deleted it, and so expects no save of its changes.
@@ -182,6 +185,7 @@ impl InodeState {
             saved: None,
             reserved_file_id: None,
             metadata,
+            changed_extended_attributes: None,
             is_detached: false,
             is_scratch_file: false,
             is_temporary: false,
@@ -275,6 +279,7 @@ impl Inode {
     pub fn set_saved_version(&self, version: VersionInfo) {
         let mut state = self.state.lock();
         (state.metadata, state.has_deferred_attributes) = (Metadata::from(&version), false);
+        state.changed_extended_attributes = None;
         state.saved = Some(Arc::new(VersionInfo { replicas: Vec::new(), ..version }));
     }
 

@@ -57,6 +57,7 @@ pub fn convert_entry(directory: &DrivePath, entry: DirectoryEntry) -> Option<Ver
         modified_ns: entry.modified_ns,
         mode: entry.mode,
         symlink: entry.symlink,
+        extended_attributes: entry.extended_attributes,
         ..VersionInfo::default()
     })
 }

@@ -10,7 +10,7 @@ use hashlink::LruCache;
 use meshdrive_client::{HttpDrive, PossessionQuery, VersionOrder, compare_versions};
 use meshdrive_core::interface::{
     Administration, Consistency, DirectoryPage, Drive, DriveError, DriveResult, FileId, PageRequest, Problem,
-    ReadOptions, VersionInfo, VolumeStatus, find_volume,
+    ReadOptions, VersionInfo, VolumeInfo, VolumeStatus, find_volume,
 };
 use meshdrive_core::path::DrivePath;
 use parking_lot::Mutex;
@@ -58,6 +58,11 @@ impl Health {
 pub trait PeerControl: Send + Sync {
     async fn get_health(&self) -> DriveResult<Health>;
 
+    /// Returns the volumes with their current usage. It is called only if the health shows a quota.
+    async fn list_volumes(&self) -> DriveResult<Vec<VolumeInfo>> {
+        Ok(Vec::new())
+    }
+
     /// Returns an older version of a file that the user has had through another interface.
     async fn find_possession(&self, query: &PossessionQuery) -> DriveResult<Option<String>>;
 }
@@ -70,6 +75,10 @@ impl PeerControl for HttpDrive {
             problems: status.problems,
             volumes: status.volumes,
         })
+    }
+
+    async fn list_volumes(&self) -> DriveResult<Vec<VolumeInfo>> {
+        Administration::list_volumes(self).await
     }
 
     async fn find_possession(&self, query: &PossessionQuery) -> DriveResult<Option<String>> {
@@ -158,6 +167,25 @@ impl PeerView {
     /// Returns whether the last status has shown `path` in an available home. Another one would wait for other sites.
     pub fn was_in_available_home(&self, path: &DrivePath) -> bool {
         self.last_health.lock().find_home(path).is_some_and(|home| home.available)
+    }
+
+    /// Fails if the last status and then a server show that the volume of `path` has no room for `growth_bytes`.
+    pub async fn check_quota(&self, path: &DrivePath, growth_bytes: u64) -> DriveResult<()> {
+        let is_full = |used_bytes: Option<u64>, quota_bytes: Option<u64>| {
+            growth_bytes > 0
+                && used_bytes.zip(quota_bytes).is_some_and(|(used, quota)| used.saturating_add(growth_bytes) > quota)
+        };
+        let volume = find_volume(&self.last_health.lock().volumes, path).cloned();
+        let Some(volume) = volume.filter(|volume| is_full(volume.used_bytes, volume.quota_bytes)) else {
+            return Ok(());
+        };
+        let (name, volumes) = (volume.path.as_str(), self.control.list_volumes().await?);
+        match volumes.iter().any(|volume| volume.name == name && is_full(volume.used_bytes, volume.quota_bytes)) {
+            true => Err(DriveError::QuotaExceeded(format!(
+                "{growth_bytes} more bytes exceed the quota of the volume {name:?}"
+            ))),
+            false => Ok(()),
+        }
     }
 
     /// Records `health`, and returns for how long the peer has been offline at `path`.

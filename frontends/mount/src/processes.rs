@@ -2,6 +2,7 @@
 
 pub mod descriptors;
 pub mod proc_files;
+mod queries;
 
 use std::path::Path;
 

@@ -16,10 +16,11 @@ use crate::Network;
 use crate::link::{INITIAL_STREAM_LIMIT, Link, Probing};
 use crate::outbound::{Reply, reset_on_drop};
 use crate::payload::Payload;
+use crate::probing::{answer_train, write_train};
 use crate::relay_tags::check_tag;
 use crate::routing::{BULK_STALL_TOLERANCE, Message};
 use crate::topology::RoutingTable;
-use crate::uplink::{answer_train, read_timestamp, write_train};
+use crate::uplink::read_timestamp;
 use crate::wire::{
     Envelope, Failure, MAX_MESSAGE_BYTES, ReplyHeader, RequestHeader, ResponseHeader, Tag, check_length, encode_header,
     read_header,

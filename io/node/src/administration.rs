@@ -4,11 +4,13 @@ use std::collections::HashMap;
 use std::time::Duration;
 
 use async_trait::async_trait;
+use meshdrive_core::access::AccessLevel;
 use meshdrive_core::interface::{
-    Administration, AuditPage, ChangeOptions, DirectoryPage, DriveError, DriveResult, DriveSettings, FileId,
-    Invitation, InvitationRequest, KeyRotation, MemberInfo, NewVolume, PageRequest, PeerInfo, PinAction, PurgeReport,
-    RecoveryRequest, RelayAddress, RelayReport, RemovalRequest, Role, RollbackReport, ServerPins, SettingsChange,
-    SiteConnectivity, Status, SyncStatus, TicketInfo, UndoneList, VolumeInfo, VolumeSettings, WriteOptions,
+    Administration, AuditPage, ChangeOptions, DirectoryPage, DriveError, DriveResult, DriveSettings, FileId, GroupInfo,
+    Invitation, InvitationRequest, KeyRotation, MemberInfo, MountStatus, NewVolume, PageRequest, PeerInfo, PinAction,
+    PurgeReport, RecoveryRequest, RelayAddress, RelayReport, RemovalRequest, Role, RollbackReport, ServerPins,
+    SettingsChange, SiteConnectivity, Status, SyncStatus, TicketInfo, UndoneList, VolumeInfo, VolumeSettings,
+    WriteOptions,
 };
 use meshdrive_core::path::DrivePath;
 
@@ -56,6 +58,15 @@ impl Administration for Node {
         self.sync_reports.add_report(status)
     }
 
+    async fn report_mount(&self, status: MountStatus) -> DriveResult<()> {
+        self.sync_reports.add_mount_report(status);
+        Ok(())
+    }
+
+    async fn dismiss_mass_changes(&self, peer: &str, timeout: Duration) -> DriveResult<()> {
+        self.end_mass_changes(peer, timeout).await
+    }
+
     async fn list_members(&self) -> DriveResult<Vec<MemberInfo>> {
         Ok(self.membership.list_members())
     }
@@ -68,6 +79,7 @@ impl Administration for Node {
         for peer in &mut peers {
             if let Some((time, report)) = reports.get(&peer.name) {
                 (peer.version, peer.stored_bytes) = (Some(report.version.clone()), Some(report.stored_bytes));
+                peer.pending_work = Some(report.pending_work);
                 peer.last_contact_ns = Some(time.saturating_mul(1_000_000_000));
             }
         }
@@ -84,6 +96,7 @@ impl Administration for Node {
 
     async fn remove_access(&self, request: RemovalRequest, options: ChangeOptions) -> DriveResult<KeyRotation> {
         self.membership.check_remaining_servers(&request)?;
+        self.membership.check_remaining_key_holders(&request)?;
         self.explain_result(self.membership.remove_access(request, options).await, REQUEST_OUTCOME)
     }
 
@@ -96,7 +109,7 @@ impl Administration for Node {
         if roster.get_role_at(self.directory.peer_id, roster.version) != Some(Role::Admin) {
             return Err(DriveError::Forbidden("only an admin may continue the files of a recovered home".to_owned()));
         }
-        self.resaver.roll_back_files(&self.repair, cursor).await
+        self.resaver.roll_back_files(cursor).await
     }
 
     async fn list_replicas(
@@ -130,7 +143,7 @@ impl Administration for Node {
     }
 
     async fn list_volumes(&self) -> DriveResult<Vec<VolumeInfo>> {
-        Ok(self.membership.list_volumes())
+        Ok(self.describe_visible_volumes().await)
     }
 
     async fn create_volume(&self, request: NewVolume, timeout: Duration) -> DriveResult<VolumeInfo> {
@@ -143,7 +156,53 @@ impl Administration for Node {
         settings: VolumeSettings,
         options: ChangeOptions,
     ) -> DriveResult<VolumeInfo> {
-        self.explain_result(self.membership.move_home(name, &settings.home, options).await, REQUEST_OUTCOME)
+        self.explain_result(Box::pin(self.apply_volume_settings(name, settings, options)).await, REQUEST_OUTCOME)
+    }
+
+    async fn set_volume_access(
+        &self,
+        name: &str,
+        principal: &str,
+        level: Option<AccessLevel>,
+        options: ChangeOptions,
+    ) -> DriveResult<VolumeInfo> {
+        self.explain_result(self.membership.set_volume_access(name, principal, level, options).await, REQUEST_OUTCOME)?;
+        self.describe_changed_volume(name).await
+    }
+
+    async fn rotate_volume_key(&self, name: &str, options: ChangeOptions) -> DriveResult<VolumeInfo> {
+        self.explain_result(self.membership.rotate_volume_key(name, options).await, REQUEST_OUTCOME)?;
+        self.describe_changed_volume(name).await
+    }
+
+    async fn list_groups(&self) -> DriveResult<Vec<GroupInfo>> {
+        Ok(self.membership.list_groups())
+    }
+
+    async fn set_group_member(
+        &self,
+        group: &str,
+        member: &str,
+        is_member: bool,
+        options: ChangeOptions,
+    ) -> DriveResult<()> {
+        self.explain_result(self.membership.set_group_member(group, member, is_member, options).await, REQUEST_OUTCOME)
+    }
+
+    async fn set_member_expiry(
+        &self,
+        member: &str,
+        expires_ns: Option<i64>,
+        options: ChangeOptions,
+    ) -> DriveResult<()> {
+        // A mistyped date would remove the member at once.
+        if expires_ns.is_some_and(|time| time <= self.environment.runtime.get_wall_time_ns()) {
+            let detail =
+                format!("the expiry of {member:?} is in the past; `meshdrive member remove` ends a membership now");
+            return Err(DriveError::InvalidRequest(detail));
+        }
+        let expiry_time = expires_ns.map(|time| time.div_euclid(1_000_000_000));
+        self.explain_result(self.membership.set_member_expiry(member, expiry_time, options).await, REQUEST_OUTCOME)
     }
 
     async fn delete_volume(&self, name: &str, timeout: Duration) -> DriveResult<()> {

@@ -8,6 +8,7 @@ mod connectivity;
 mod drive;
 mod explanations;
 mod limits;
+mod mass_changes;
 mod metrics;
 mod network;
 pub mod provision;
@@ -22,6 +23,7 @@ mod storage;
 mod syncs;
 mod usage;
 mod volume_changes;
+mod volume_settings;
 
 use std::sync::Arc;
 
@@ -37,6 +39,7 @@ pub use meshdrive_store::set_corruption_handler;
 use prometheus_client::registry::Registry;
 
 use crate::limits::LimitReloader;
+use crate::mass_changes::MassChangeCounter;
 use crate::metrics::SaveMetrics;
 use crate::provision::DataDirectory;
 use crate::relay_announcements::RelayAnnouncer;
@@ -54,7 +57,8 @@ pub struct Node {
     limit_reloader: LimitReloader,
     relay_announcer: Arc<RelayAnnouncer>,
     usage: Arc<Usage>,
-    sync_reports: syncs::SyncReports,
+    sync_reports: Arc<syncs::SyncReports>,
+    mass_changes: Arc<MassChangeCounter>,
 }
 
 impl std::ops::Deref for Node {
@@ -86,7 +90,8 @@ impl Node {
         let relay_announcer = RelayAnnouncer::start(environment.clone(), roster.clone());
         network::follow_roster(network.clone(), roster.clone(), limit_reloader.watch_relays(), &relay_announcer);
         environment.spawn(directory.refresh_roster_file(roster.clone()));
-        let services = Services::start(environment.clone(), roster.clone(), store, |block_service| block_service);
+        let services =
+            Services::start(environment.clone(), roster.clone(), store.clone(), |block_service| block_service);
         let min_lifetime =
             directory.config.min_record_lifetime.unwrap_or(std::time::Duration::MAX).max(MIN_RECORD_LIFETIME);
         services.consensus.recovery.collection_clock.set_min_lifetime(min_lifetime);
@@ -103,7 +108,8 @@ impl Node {
         services.metadata_reader.register_metrics(&mut metrics);
         services.block_service.register_metrics(&mut metrics);
         let save_metrics = SaveMetrics::register(&mut metrics);
-        let usage = Usage::start(&services, network.clone());
+        let (sync_reports, mass_changes) = (Arc::<syncs::SyncReports>::default(), MassChangeCounter::start(&services));
+        let usage = Usage::start(&services, network.clone(), sync_reports.clone());
         let node = Arc::new(Self {
             directory,
             network,
@@ -114,10 +120,11 @@ impl Node {
             limit_reloader,
             relay_announcer,
             usage,
-            sync_reports: Default::default(),
+            sync_reports,
+            mass_changes,
         });
         node.serve_site_pins();
-        storage::start_maintenance(&node);
+        storage::start_maintenance(&node, &store);
         Ok(node)
     }
 

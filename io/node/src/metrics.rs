@@ -73,6 +73,7 @@ impl Node {
         let [single_site_bytes, single_site_ages]: [Family<[(&str, String); 1], Gauge>; 2] = Default::default();
         for (volume, report) in self.repair.list_own_home_reports() {
             let volume = roster.get_volume(volume).filter(|it| it.home.map(|home| home.site) == own_server_site);
+            let volume = volume.filter(|_| report.has_single_site_figures());
             let Some(labels) = volume.map(|volume| [("volume", volume.name.clone())]) else { continue };
             single_site_bytes.get_or_create(&labels).set(i64::try_from(report.single_site_bytes).unwrap_or(i64::MAX));
             single_site_ages.get_or_create(&labels).set(report.oldest_single_site_age.as_secs() as i64);
@@ -80,6 +81,7 @@ impl Node {
         let help = "This server's part of a home's bytes that exist only at its site";
         gauges.register("single_site_bytes", help, single_site_bytes);
         gauges.register("oldest_single_site_seconds", "Age of the oldest save among those bytes", single_site_ages);
+        self.mass_changes.register_counts(&mut gauges);
         let verification_count = ConstCounter::new(self.directory.identity.get_verification_count());
         gauges.register(
             "signature_verifications",

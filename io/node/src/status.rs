@@ -6,7 +6,7 @@ use futures::future::OptionFuture;
 use meshdrive_blocks::repair::ReplicaSurvey;
 use meshdrive_consensus::membership::{create_problem, describe_volume, format_peer_names};
 use meshdrive_core::content::REPLICA_COUNT;
-use meshdrive_core::ids::{PeerId, ShardId, SiteId};
+use meshdrive_core::ids::{DirectoryId, PeerId, ShardId, SiteId};
 use meshdrive_core::interface::{Problem, SiteStatus, Status, VolumeStatus};
 use meshdrive_core::liveness::Liveness;
 use meshdrive_core::roster::{AcceptorSet, Peer, PeerKind, Roster, Shard};
@@ -87,11 +87,14 @@ fn check_homes(volumes: &[VolumeStatus]) -> Option<Problem> {
 impl Node {
     pub(crate) async fn build_status(&self) -> Status {
         // Clients poll the status while a whole drive starts, which would overload the server that has the totals.
-        let totals = OptionFuture::from(self.check_catch_up().is_none().then(|| self.usage.get_totals()));
+        let is_caught_up = self.check_catch_up().is_none();
+        let totals = OptionFuture::from(is_caught_up.then(|| self.usage.get_totals()));
+        let mass_changes = OptionFuture::from(is_caught_up.then(|| Box::pin(self.list_mass_changes())));
         // These wait for other servers, so they precede the local checks.
-        let (ReplicaSurvey { problems: replica_problems, full_peers, homes }, totals, (), ()) = tokio::join!(
+        let (ReplicaSurvey { problems: replica_problems, full_peers, homes }, totals, mass_changes, (), ()) = tokio::join!(
             self.repair.survey_replicas(),
             totals,
+            mass_changes,
             self.membership.poll_restarted_acceptors(),
             self.membership.poll_home_key_versions()
         );
@@ -109,6 +112,8 @@ impl Node {
         for (volume, row) in roster.iterate_volumes().zip(&mut volumes) {
             homes.get(&volume.id).inspect(|report| report.fill_status(row));
         }
+        let mut ids = roster.iterate_volumes().map(|volume| volume.id);
+        volumes.retain(|_| ids.next().is_some_and(|id| roster.may_see_volume(self.directory.peer_id, id)));
         problems.extend(check_homes(&volumes));
         problems.extend(self.check_recovery());
         problems.extend(undone_saves);
@@ -135,6 +140,7 @@ impl Node {
             drive_id: roster.drive_id.to_string(),
             peer: self.directory.config.name.clone(),
             member: own_peer.map(|peer| roster.get_member(peer).name.clone()).unwrap_or_default(),
+            role: roster.get_role_at(self.directory.peer_id, roster.version),
             site: own_peer.map(|peer| roster.get_site(peer).name.clone()).unwrap_or_default(),
             kind: self.directory.config.kind,
             ready,
@@ -145,6 +151,7 @@ impl Node {
             sites: self.describe_sites(&roster, totals.flatten().as_ref()),
             volumes,
             problems,
+            mass_changes: mass_changes.unwrap_or_default(),
         }
     }
 
@@ -191,6 +198,9 @@ impl Node {
             cut_off: volume.home.map_or(is_cut_off, |_| self.metadata_reader.is_scope_cut_off(volume.get_scope())),
             key_version: volume.home.map(|home| self.membership.get_home_key_version(home.shard)),
             tolerated_failure_count: describe_volume(roster, volume).tolerated_failure_count,
+            read_only: !roster.may_write(self.directory.peer_id, DirectoryId::for_volume_root(volume.id)),
+            quota_bytes: volume.quota_bytes,
+            used_bytes: volume.quota_bytes.and_then(|_| self.metadata_reader.get_known_usage(volume)),
             ..VolumeStatus::default()
         };
         roster.iterate_volumes().map(build_row).collect()

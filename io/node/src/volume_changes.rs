@@ -2,9 +2,8 @@
 
 use std::time::Duration;
 
-use meshdrive_consensus::membership::describe_volume;
 use meshdrive_core::interface::{
-    Consistency, Drive, DriveError, DriveResult, NewVolume, PageRequest, ReadOptions, VolumeInfo, WriteOptions,
+    ChangeOptions, Consistency, Drive, DriveError, DriveResult, NewVolume, PageRequest, ReadOptions, VolumeInfo,
 };
 use meshdrive_core::path::DrivePath;
 use meshdrive_core::record::LogId;
@@ -15,8 +14,7 @@ impl Node {
     /// Commits the row and then the root entry, each unless it exists. So a repetition finishes an interrupted call.
     pub(crate) async fn add_volume(&self, request: &NewVolume, timeout: Duration) -> DriveResult<VolumeInfo> {
         let volume = self.membership.add_volume_row(request, timeout).await?;
-        let path = DrivePath::ROOT.join(&volume.name)?;
-        let result = self.services.create_directory(&path, WriteOptions { timeout, ..WriteOptions::default() }).await;
+        let result = self.namespace.create_volume_root(&volume, timeout).await;
         let entry = self.heads.get_head(LogId::File(volume.root)).and_then(|head| head.entry.clone());
         if entry.is_some_and(|entry| !entry.is_volume_root()) {
             // A peer without the row has written the name's first version.
@@ -24,7 +22,16 @@ impl Node {
             let detail = format!("someone has used the name {:?} meanwhile; choose another one", volume.name);
             return Err(DriveError::PathConflict(detail));
         }
-        result.map(|_| describe_volume(&self.roster.get_roster(), &volume))
+        result?;
+        self.namespace.prepare_home(&volume.name, timeout).await?;
+        self.describe_changed_volume(&volume.name).await
+    }
+
+    /// Gives the home `name` to `site`, whose servers get its root entry.
+    pub(crate) async fn move_home(&self, name: &str, site: &str, options: ChangeOptions) -> DriveResult<()> {
+        let timeout = options.timeout;
+        self.membership.move_home(name, site, options).await?;
+        self.namespace.prepare_home(name, timeout).await
     }
 
     /// Hides the volume `name` if it is empty.

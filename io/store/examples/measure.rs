@@ -6,10 +6,11 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use futures::executor::block_on;
 use futures::future::try_join_all;
+use meshdrive_core::chunk_store::{ChunkStore, Retention};
 use meshdrive_core::codec::hash_value;
 use meshdrive_core::environment::{Database, StorageError, Table};
 use meshdrive_core::ids::ObjectId;
-use meshdrive_store::{ChunkStore, ChunkStoreOptions, Retention, SqliteDatabase};
+use meshdrive_store::{PackStore, PackStoreOptions, SqliteDatabase};
 
 /// About the size of a certified record.
 const ROW: Bytes = Bytes::from_static(&[7; 900]);
@@ -41,13 +42,13 @@ fn measure_operation(
     Ok(())
 }
 
-async fn put_object(store: &ChunkStore, length: usize) -> Result<ObjectId, StorageError> {
+async fn put_object(store: &PackStore, length: usize) -> Result<ObjectId, StorageError> {
     let bytes = rand::random::<[u8; 16]>().repeat(length / 16);
     let id = ObjectId::compute(&bytes);
     store.put(id, bytes.into()).await.map(|()| id)
 }
 
-fn measure_chunks(store: &ChunkStore) -> Result<(), StorageError> {
+fn measure_chunks(store: &PackStore) -> Result<(), StorageError> {
     let save_object =
         async |length| store.retain(Retention::Replica, &[put_object(store, length).await?]).await.map(drop);
     measure_operation("put and retain 4 KiB", 1, async || save_object(4 << 10).await)?;
@@ -85,6 +86,6 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     })?;
     measure_operation("write and sync a random row", 1, save_row)?;
     measure_operation("write and sync a random row", 256, save_row)?;
-    let options = ChunkStoreOptions { cache_quota: 1 << 30, memory_cache_bytes: CACHE_BYTES };
-    Ok(measure_chunks(&*ChunkStore::open(&directory.path().join("packs"), database, options)?)?)
+    let options = PackStoreOptions { cache_quota: 1 << 30, memory_cache_bytes: CACHE_BYTES };
+    Ok(measure_chunks(&*PackStore::open(&directory.path().join("packs"), database, options)?)?)
 }

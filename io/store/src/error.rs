@@ -12,8 +12,9 @@ pub enum OpenError {
     /// The database is damaged, or is another program's file.
     #[error("the database {path:?} is corrupt: {cause}")]
     Corrupt { path: PathBuf, cause: String },
-    /// Another release wrote the database.
-    #[error("the database {path:?} has format {found}, and this release reads format {supported}: upgrade meshdrive")]
+    /// A later release or an unreleased build wrote the database.
+    #[error("the database {path:?} has format {found}, and this release reads formats 2, 4 and {supported}: {}",
+        if .found > .supported { "upgrade meshdrive" } else { "run the build that wrote it" })]
     UnsupportedFormat { path: PathBuf, found: i32, supported: i32 },
     /// The disk is full or failing, or access is denied.
     #[error("cannot access {path:?}: {cause}")]

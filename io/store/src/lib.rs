@@ -9,8 +9,6 @@ mod database;
 mod directory;
 mod error;
 
-pub use chunks::{
-    ChunkStore, ChunkStoreOptions, DiskHealth, PackDescriptor, PackDirectory, PackId, Protection, Retention, Usage,
-};
+pub use chunks::{PackDescriptor, PackDirectory, PackId, PackStore, PackStoreOptions};
 pub use database::{SqliteDatabase, set_corruption_handler};
 pub use error::OpenError;

@@ -9,16 +9,17 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::executor::block_on;
+use meshdrive_core::chunk_store::{ChunkStore, Retention, Usage};
 use meshdrive_core::ids::ObjectId;
-use meshdrive_store::{ChunkStore, ChunkStoreOptions, Retention, SqliteDatabase, Usage};
+use meshdrive_store::{PackStore, PackStoreOptions, SqliteDatabase};
 
 const KIB: u64 = 1 << 10;
 const MIB: u64 = 1 << 20;
 
-fn open_store(directory: &Path, cache_quota: u64) -> Arc<ChunkStore> {
+fn open_store(directory: &Path, cache_quota: u64) -> Arc<PackStore> {
     let database = SqliteDatabase::open(&directory.join("database"), 1 << 20).unwrap();
-    let options = ChunkStoreOptions { cache_quota, memory_cache_bytes: 0 };
-    ChunkStore::open(&directory.join("packs"), database, options).unwrap()
+    let options = PackStoreOptions { cache_quota, memory_cache_bytes: 0 };
+    PackStore::open(&directory.join("packs"), database, options).unwrap()
 }
 
 fn create_object(number: u64, length: u64) -> (ObjectId, Bytes) {
@@ -30,19 +31,19 @@ fn list_ids(numbers: Range<u64>, length: u64) -> Vec<ObjectId> {
     numbers.map(|number| create_object(number, length).0).collect()
 }
 
-fn put_objects(store: &ChunkStore, numbers: Range<u64>, length: u64) -> Vec<ObjectId> {
+fn put_objects(store: &PackStore, numbers: Range<u64>, length: u64) -> Vec<ObjectId> {
     let objects = numbers.map(|number| create_object(number, length));
     objects.map(|(id, bytes)| block_on(store.put(id, bytes)).map(|()| id).unwrap()).collect()
 }
 
-fn retain_new_objects(store: &ChunkStore, numbers: Range<u64>, length: u64) -> Vec<ObjectId> {
-    let _protection = store.protect(list_ids(numbers.clone(), length));
+fn retain_new_objects(store: &PackStore, numbers: Range<u64>, length: u64) -> Vec<ObjectId> {
+    let _protection = store.protect(&list_ids(numbers.clone(), length));
     let ids = put_objects(store, numbers, length);
     assert_eq!(block_on(store.retain(Retention::Replica, &ids)), Ok(Vec::new()));
     ids
 }
 
-fn are_readable(store: &ChunkStore, ids: &[ObjectId]) -> bool {
+fn are_readable(store: &PackStore, ids: &[ObjectId]) -> bool {
     ids.iter()
         .all(|&id| store.contains(id) && block_on(store.get(id)).is_some_and(|bytes| ObjectId::compute(&bytes) == id))
 }
@@ -113,7 +114,7 @@ fn eviction_spares_retained_and_protected_objects() {
     let retained_ids = retain_new_objects(&store, 0..16, 4 * KIB);
     let scattered_ids = list_ids(1000..2000, 4 * KIB).into_iter().step_by(10);
     let protected_ids: Vec<_> = list_ids(100..600, 4 * KIB).into_iter().chain(scattered_ids).collect();
-    let protection = store.protect(protected_ids.clone());
+    let protection = store.protect(&protected_ids);
     put_objects(&store, 100..3000, 4 * KIB);
     wait_until(|| count_pack_bytes(directory.path()) <= 4 * MIB);
     assert!(are_readable(&store, &protected_ids));
@@ -218,7 +219,7 @@ fn pack_whose_descriptor_was_closed_is_verified_before_it_is_retained_in_place()
     let directory = tempfile::tempdir().unwrap();
     // This quota gives packs of 2 MiB, the least that is retained in place.
     let store = open_store(directory.path(), 16 * MIB);
-    let _protection = store.protect(list_ids(0..340, MIB));
+    let _protection = store.protect(&list_ids(0..340, MIB));
     let ids = put_objects(&store, 0..2, MIB);
     let [first_pack] = &list_packs(directory.path())[..] else { panic!("expected one pack") };
     put_objects(&store, 2..340, MIB);
@@ -321,8 +322,8 @@ fn retained_copy_counts_again_after_a_passing_read_error() {
 fn compaction_keeps_the_pack_of_an_unreadable_copy() {
     let directory = tempfile::tempdir().unwrap();
     let database = SqliteDatabase::open(&directory.path().join("database"), 1 << 20).unwrap();
-    let options = ChunkStoreOptions { cache_quota: 0, memory_cache_bytes: 0 };
-    let store = ChunkStore::open_synchronous(&directory.path().join("packs"), database, options).unwrap();
+    let options = PackStoreOptions { cache_quota: 0, memory_cache_bytes: 0 };
+    let store = PackStore::open_synchronous(&directory.path().join("packs"), database, options).unwrap();
     let ids = retain_new_objects(&store, 0..8, KIB);
     store.release(Retention::Replica, &ids[1..]);
     invert_packs(directory.path());
@@ -361,10 +362,10 @@ fn one_probe_quarantines_all_copies_on_a_failed_disk() {
     assert!(ids.iter().all(|&id| !store.is_retained(Retention::Replica, id)));
 }
 
-fn open_replica_store(directory: &Path) -> Arc<ChunkStore> {
+fn open_replica_store(directory: &Path) -> Arc<PackStore> {
     let database = SqliteDatabase::open(&directory.join("database"), 1 << 20).unwrap();
-    let options = ChunkStoreOptions { cache_quota: 0, memory_cache_bytes: 0 };
-    ChunkStore::open_for_replicas(&directory.join("packs"), &[], database, options).unwrap()
+    let options = PackStoreOptions { cache_quota: 0, memory_cache_bytes: 0 };
+    PackStore::open_for_replicas(&directory.join("packs"), &[], database, options).unwrap()
 }
 
 #[test]

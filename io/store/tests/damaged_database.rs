@@ -9,9 +9,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::executor::block_on;
+use meshdrive_core::chunk_store::{ChunkStore, Retention};
 use meshdrive_core::environment::{Database, Row, Table, WriteBatch};
 use meshdrive_core::ids::ObjectId;
-use meshdrive_store::{ChunkStore, ChunkStoreOptions, OpenError, Retention, SqliteDatabase, set_corruption_handler};
+use meshdrive_store::{OpenError, PackStore, PackStoreOptions, SqliteDatabase, set_corruption_handler};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
@@ -183,21 +184,21 @@ fn table_with_a_backup_survives_the_loss_of_the_database_file() {
 fn salvage_keeps_the_retained_objects() {
     let directory = tempfile::tempdir().unwrap();
     let pack_directory = directory.path().join("packs");
-    let options = ChunkStoreOptions { cache_quota: 0, memory_cache_bytes: 0 };
-    let open_store = || ChunkStore::open(&pack_directory, open_database(directory.path()).unwrap(), options).unwrap();
+    let options = PackStoreOptions { cache_quota: 0, memory_cache_bytes: 0 };
+    let open_store = || PackStore::open(&pack_directory, open_database(directory.path()).unwrap(), options).unwrap();
     let store = open_store();
     let mut ids = Vec::new();
     for (byte, retention) in (0..20).zip([Retention::Pin, Retention::Replica].into_iter().cycle()) {
         let object = Bytes::from(vec![byte; 1000]);
         let id = ObjectId::compute(&object);
-        let _protection = store.protect([id]);
+        let _protection = store.protect(&[id]);
         block_on(store.put(id, object)).unwrap();
         block_on(store.retain(retention, &[id])).unwrap();
         ids.push((retention, id));
     }
     drop(store);
-    let rebuild_index = |database| ChunkStore::rebuild_index(&pack_directory, &[], database);
-    SqliteDatabase::salvage(&directory.path().join("database"), &[ChunkStore::LOCATION_TABLE], rebuild_index).unwrap();
+    let rebuild_index = |database| PackStore::rebuild_index(&pack_directory, &[], database);
+    SqliteDatabase::salvage(&directory.path().join("database"), &[PackStore::LOCATION_TABLE], rebuild_index).unwrap();
     let store = open_store();
     assert!(ids.iter().all(|&(retention, id)| store.is_retained(retention, id) && block_on(store.get(id)).is_some()));
     assert_eq!((store.get_usage().retained_bytes, store.list_retained(Retention::Pin, None, 20).len()), (20_000, 10));

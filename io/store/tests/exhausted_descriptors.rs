@@ -3,16 +3,17 @@
 
 use bytes::Bytes;
 use futures::executor::block_on;
+use meshdrive_core::chunk_store::{ChunkStore, Retention};
 use meshdrive_core::ids::ObjectId;
-use meshdrive_store::{ChunkStore, ChunkStoreOptions, Retention, SqliteDatabase};
+use meshdrive_store::{PackStore, PackStoreOptions, SqliteDatabase};
 
 #[test]
 fn unreadable_copy_is_fetched_into_memory_and_stays_retained() {
     let directory = tempfile::tempdir().unwrap();
     let open_store = || {
         let database = SqliteDatabase::open(&directory.path().join("database"), 0).unwrap();
-        let options = ChunkStoreOptions { cache_quota: u64::MAX, memory_cache_bytes: 0 };
-        ChunkStore::open(&directory.path().join("packs"), database, options).unwrap()
+        let options = PackStoreOptions { cache_quota: u64::MAX, memory_cache_bytes: 0 };
+        PackStore::open(&directory.path().join("packs"), database, options).unwrap()
     };
     let object = Bytes::from("object");
     let (id, store) = (ObjectId::compute(&object), open_store());

@@ -4,9 +4,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::executor::block_on;
+use meshdrive_core::chunk_store::{ChunkStore, Retention};
 use meshdrive_core::environment::{Database, StorageError, Table};
 use meshdrive_core::ids::ObjectId;
-use meshdrive_store::{ChunkStore, ChunkStoreOptions, Retention, SqliteDatabase};
+use meshdrive_store::{PackStore, PackStoreOptions, SqliteDatabase};
 
 #[test]
 #[ignore = "needs MESHDRIVE_SMALL_FILE_SYSTEM, a directory on a file system of its own with 1 to 16 MiB"]
@@ -14,13 +15,13 @@ fn full_disk_is_reported_and_recovered_from() {
     let directory = tempfile::tempdir_in(std::env::var("MESHDRIVE_SMALL_FILE_SYSTEM").unwrap()).unwrap();
     let open_stores = || {
         let database: Arc<dyn Database> = SqliteDatabase::open(&directory.path().join("database"), 0).unwrap();
-        let options = ChunkStoreOptions { cache_quota: u64::MAX, memory_cache_bytes: 0 };
-        (database.clone(), ChunkStore::open(&directory.path().join("packs"), database, options).unwrap())
+        let options = PackStoreOptions { cache_quota: u64::MAX, memory_cache_bytes: 0 };
+        (database.clone(), PackStore::open(&directory.path().join("packs"), database, options).unwrap())
     };
     let objects = [1, 2].map(|byte| Bytes::from(vec![byte; 100_000]));
-    let save_object = |store: &ChunkStore, object: &Bytes| {
+    let save_object = |store: &PackStore, object: &Bytes| {
         let id = ObjectId::compute(object);
-        let _protection = store.protect([id]);
+        let _protection = store.protect(&[id]);
         block_on(store.put(id, object.clone())).and_then(|()| block_on(store.retain(Retention::Replica, &[id])))
     };
     let (database, store) = open_stores();

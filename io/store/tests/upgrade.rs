@@ -7,8 +7,9 @@ use std::path::Path;
 use std::process::Command;
 
 use futures::executor::block_on;
+use meshdrive_core::chunk_store::{ChunkStore, Retention};
 use meshdrive_core::environment::{Database, Row, Table};
-use meshdrive_store::{ChunkStore, ChunkStoreOptions, Retention, SqliteDatabase};
+use meshdrive_store::{PackStore, PackStoreOptions, SqliteDatabase};
 
 const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/fixtures/format-2/state");
 const DATABASE_NAME: &str = "metadata.sqlite";
@@ -61,8 +62,8 @@ fn crash_at_any_write_of_the_upgrade_loses_no_row() {
 fn salvage_of_format_2_keeps_its_replicas() {
     let list_intact_replicas = |directory: &Path| {
         let database = SqliteDatabase::open(&directory.join(DATABASE_NAME), 0).unwrap();
-        let options = ChunkStoreOptions { cache_quota: u64::MAX, memory_cache_bytes: 0 };
-        let store = ChunkStore::open(&directory.join("chunks"), database, options).unwrap();
+        let options = PackStoreOptions { cache_quota: u64::MAX, memory_cache_bytes: 0 };
+        let store = PackStore::open(&directory.join("chunks"), database, options).unwrap();
         let mut ids = store.list_retained(Retention::Replica, None, usize::MAX);
         ids.retain(|&id| block_on(store.get(id)).is_some());
         ids
@@ -70,8 +71,8 @@ fn salvage_of_format_2_keeps_its_replicas() {
     let (expected_ids, directory) = (list_intact_replicas(copy_fixture().path()), copy_fixture());
     let path = directory.path().join(DATABASE_NAME);
     fs::write(&path, [0xff; 100]).unwrap();
-    let rebuild_index = |database| ChunkStore::rebuild_index(&directory.path().join("chunks"), &[], database);
-    SqliteDatabase::salvage(&path, &[ChunkStore::LOCATION_TABLE], rebuild_index).unwrap();
+    let rebuild_index = |database| PackStore::rebuild_index(&directory.path().join("chunks"), &[], database);
+    SqliteDatabase::salvage(&path, &[PackStore::LOCATION_TABLE], rebuild_index).unwrap();
     assert!(!expected_ids.is_empty());
     assert_eq!(list_intact_replicas(directory.path()), expected_ids);
 }

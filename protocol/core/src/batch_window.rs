@@ -9,7 +9,7 @@ use futures::future::{BoxFuture, Shared};
 use parking_lot::Mutex;
 
 use crate::environment::{Environment, StorageError};
-use crate::signing::MAX_BATCH_LENGTH;
+use crate::ids::MAX_BATCH_LENGTH;
 
 /// A batch closes when no operation has joined it for this long.
 const IDLE_TIMEOUT: Duration = Duration::from_millis(3);

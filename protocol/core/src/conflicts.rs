@@ -3,7 +3,6 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::interface::{DriveError, DriveResult};
 use crate::path::MAX_NAME_BYTES;
 
 /// The number of names that are tried for one copy.
@@ -50,17 +49,6 @@ impl Conflict {
             member: member.to_owned(),
             other_member: None,
         })
-    }
-
-    /// Fails unless each field could be a name.
-    pub fn check_names(&self) -> DriveResult<()> {
-        let is_name = |text: &String| (1..=MAX_NAME_BYTES).contains(&text.len()) && !text.contains(['/', '\0']);
-        match [&self.original_name, &self.member].into_iter().chain(&self.other_member).all(is_name) {
-            true => Ok(()),
-            false => Err(DriveError::InvalidRequest(format!(
-                "each field of conflict must have 1 to {MAX_NAME_BYTES} bytes, and no slash or NUL"
-            ))),
-        }
     }
 }
 

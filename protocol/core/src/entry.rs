@@ -1,18 +1,26 @@
 //! One version of one path.
 
+mod extended_attributes;
+
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use utoipa::ToSchema;
 
+pub use self::extended_attributes::{ExtendedAttributeError, ExtendedAttributes, MAX_EXTENDED_ATTRIBUTE_BYTES};
 use crate::ancestry::Ancestry;
 use crate::codec::{encode, hash_value};
 use crate::conflicts::Conflict;
 use crate::content::Content;
 use crate::encryption::{DecryptionError, SecretKey};
 use crate::ids::{DirectoryId, DriveId, FileKey, KeyVersion, LeaseEpoch, PeerId, RequestId, TransactionId, Version};
-use crate::interface::BaseKind;
 use crate::lineage::Lineage;
+
+/// The unit of [`Entry::block_count`].
+pub const QUOTA_BLOCK_BYTES: u64 = 4096;
+/// The permission bits of a new directory.
+pub const DEFAULT_DIRECTORY_MODE: u32 = 0o755;
 
 /// What a path is in one version.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -49,6 +57,8 @@ pub struct Entry {
     pub previous_part_version: Version,
     /// The directories above this version when it was saved.
     pub ancestry: Ancestry,
+    /// In a volume, the size in units of [`QUOTA_BLOCK_BYTES`], rounded up. Servers sum it without a key. Elsewhere 0.
+    pub block_count: u64,
     /// The name, size and content key.
     pub manifest: SealedManifest,
 }
@@ -67,6 +77,11 @@ impl Entry {
     /// Returns whether this version is a deletion, or the source of a move.
     pub fn is_tombstone(&self) -> bool {
         self.kind == EntryKind::Tombstone
+    }
+
+    /// Returns the bytes that this version counts toward the quota of its volume.
+    pub fn get_quota_bytes(&self) -> u64 {
+        self.block_count.saturating_mul(QUOTA_BLOCK_BYTES)
     }
 
     /// Returns the [`Entry::previous_part_version`] of the next version.
@@ -90,20 +105,25 @@ impl Entry {
     }
 }
 
-/// The encoding of [`Entry::transaction`], [`Entry::previous_part_version`] and [`Entry::ancestry`]. The first two
-/// variants encode like an `Option`, so records that were signed without the later fields keep their hashes.
+/// The encoding of [`Entry::transaction`], [`Entry::previous_part_version`], [`Entry::ancestry`] and
+/// [`Entry::block_count`]. The first two variants encode like an `Option`, so records that were signed without the later
+/// fields keep their hashes.
 #[derive(Serialize, Deserialize)]
 enum Links<T, A> {
     None,
     FirstPart(T),
     AfterPart(Version, Option<T>),
     WithAncestry(Version, Option<T>, A),
+    WithBlockCount(Version, Option<T>, A, u64),
 }
 
 impl Serialize for Entry {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let Self { version, kind, request_id, author, lease_epoch, directory_id, content, manifest, .. } = self;
         let links = match (self.previous_part_version, self.transaction.as_ref()) {
+            (part_version, transaction) if self.block_count > 0 => {
+                Links::WithBlockCount(part_version, transaction, &self.ancestry, self.block_count)
+            }
             (part_version, transaction) if self.ancestry.get_depth() > 0 => {
                 Links::WithAncestry(part_version, transaction, &self.ancestry)
             }
@@ -119,11 +139,14 @@ impl<'de> Deserialize<'de> for Entry {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let (version, kind, request_id, author, lease_epoch, directory_id, content, links, manifest) =
             Deserialize::deserialize(deserializer)?;
-        let (previous_part_version, transaction, ancestry) = match links {
-            Links::None => (0, None, Ancestry::default()),
-            Links::FirstPart(transaction) => (0, Some(transaction), Ancestry::default()),
-            Links::AfterPart(part_version, transaction) => (part_version, transaction, Ancestry::default()),
-            Links::WithAncestry(part_version, transaction, ancestry) => (part_version, transaction, ancestry),
+        let (previous_part_version, transaction, ancestry, block_count) = match links {
+            Links::None => (0, None, Ancestry::default(), 0),
+            Links::FirstPart(transaction) => (0, Some(transaction), Ancestry::default(), 0),
+            Links::AfterPart(part_version, transaction) => (part_version, transaction, Ancestry::default(), 0),
+            Links::WithAncestry(part_version, transaction, ancestry) => (part_version, transaction, ancestry, 0),
+            Links::WithBlockCount(part_version, transaction, ancestry, count) => {
+                (part_version, transaction, ancestry, count)
+            }
         };
         Ok(Self {
             version,
@@ -136,6 +159,7 @@ impl<'de> Deserialize<'de> for Entry {
             transaction,
             previous_part_version,
             ancestry,
+            block_count,
             manifest,
         })
     }
@@ -198,6 +222,9 @@ pub struct Manifest {
     /// A digest of the servers' boot IDs at the save. While it is current, no failure can have lost the content.
     #[serde(skip)]
     pub boot_digest: Option<[u8; 8]>,
+    /// A later version keeps them unless its write replaces them.
+    #[serde(skip)]
+    pub extended_attributes: ExtendedAttributes,
 }
 
 /// An optional field of a [`Manifest`]. The list of those that are present is sealed after the other fields.
@@ -213,6 +240,7 @@ enum OptionalField {
     ContentId(ContentId),
     KeptBytes(u64),
     BootDigest([u8; 8]),
+    ExtendedAttributes(Vec<(String, Bytes)>),
 }
 
 /// A [`Manifest`] encrypted under one version of the drive key, and bound to its file key and version.
@@ -250,6 +278,8 @@ impl Manifest {
             self.content_id.map(OptionalField::ContentId),
             (self.kept_bytes > 0).then_some(OptionalField::KeptBytes(self.kept_bytes)),
             self.boot_digest.map(OptionalField::BootDigest),
+            (!self.extended_attributes.is_empty())
+                .then(|| OptionalField::ExtendedAttributes(self.extended_attributes.0.clone())),
         ];
         let mut bytes = encode(&Vec::from_iter(fields.into_iter().flatten()));
         bytes.extend((bytes.len() == size_of::<RequestFingerprint>()).then_some(0));
@@ -272,6 +302,7 @@ impl Manifest {
                 OptionalField::ContentId(content_id) => self.content_id = Some(content_id),
                 OptionalField::KeptBytes(kept_bytes) => self.kept_bytes = kept_bytes,
                 OptionalField::BootDigest(digest) => self.boot_digest = Some(digest),
+                OptionalField::ExtendedAttributes(values) => self.extended_attributes.0 = values,
             }
         }
         Ok(self)
@@ -285,6 +316,32 @@ impl SealedManifest {
         drive_key.derive_key("manifest", &self.salt).decrypt(&encode(&position), &mut buffer)?;
         let (manifest, suffix) = postcard::take_from_bytes(&buffer).or(Err(DecryptionError))?;
         Manifest::with_optional_fields(manifest, suffix)
+    }
+}
+
+/// How the writer of a version knew which version its change rests on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum BaseKind {
+    /// The caller named it.
+    Named,
+    /// Everything that the front end saw fits an edit of the replaced version, or the user has never had the file.
+    Inferred,
+    /// The edit may rest on older content, so the replaced version was kept as a conflict copy.
+    Doubtful,
+}
+
+impl BaseKind {
+    /// Every kind.
+    pub const ALL: [Self; 3] = [Self::Named, Self::Inferred, Self::Doubtful];
+
+    /// Returns the name in the HTTP API.
+    pub fn get_name(self) -> &'static str {
+        match self {
+            Self::Named => "named",
+            Self::Inferred => "inferred",
+            Self::Doubtful => "doubtful",
+        }
     }
 }
 
@@ -305,6 +362,7 @@ mod tests {
             transaction: None,
             previous_part_version: base.map_or(0, Entry::get_last_part_version),
             ancestry: Default::default(),
+            block_count: other_names.len() as u64,
             manifest: SealedManifest::default(),
         };
         let other_parts = other_names.iter().map(|&name| (FileKey::from_bytes([name; 32]), 1)).collect();

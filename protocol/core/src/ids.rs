@@ -1,11 +1,12 @@
 //! Identifiers and counters.
 
+mod signature;
+
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-pub use crate::signing::Signature;
-
+pub use self::signature::{MAX_BATCH_LENGTH, Signature};
 use crate::codec::{hash_value, truncate_hash};
 
 /// Orders the proposals of one log.
@@ -44,7 +45,7 @@ pub type Version = u64;
 pub type LeaseEpoch = u64;
 /// Slot of the newest record in the roster log.
 pub type RosterVersion = u64;
-/// Version of the drive key, from 1. It rises by 1 with each removal.
+/// Selects the drive key and each volume key, from 1. It rises by 1 with each loss of access.
 pub type KeyVersion = u32;
 /// Number of a shard's set of acceptors, from 0. It rises by 1 with each replacement.
 pub type Generation = u32;
@@ -68,6 +69,8 @@ define_integer_ids! {
     PeerId(u32);
     /// Index of a member in the roster. It is never reused.
     MemberId(u32);
+    /// Index of a group of members in the roster.
+    GroupId(u32);
     /// Index of a site in the roster.
     SiteId(u16);
     /// Index of a shard in the roster, or [`ShardId::ROSTER`].
@@ -257,3 +260,29 @@ impl BootId {
     /// Marks a holder that has given no receipt. It counts only with its vote, or after it has confirmed.
     pub const NULL: Self = Self(0);
 }
+
+/// Implements the conversions of identifiers that are serialized as the text of their `Display`.
+macro_rules! implement_text_conversions {
+    ($($name:ident),*) => {$(
+        impl From<$name> for String {
+            fn from(value: $name) -> Self {
+                value.to_string()
+            }
+        }
+
+        impl utoipa::PartialSchema for $name {
+            fn schema() -> utoipa::openapi::RefOr<utoipa::openapi::Schema> {
+                String::schema()
+            }
+        }
+
+        impl utoipa::ToSchema for $name {}
+
+        impl std::fmt::Debug for $name {
+            fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+                write!(formatter, "{}({self})", stringify!($name))
+            }
+        }
+    )*};
+}
+pub(crate) use implement_text_conversions;

@@ -4,13 +4,15 @@
 //! Protocol crates perform no I/O themselves. They reach the clock, the network and the disk through
 //! [`environment::Environment`], so the simulator runs the same code as a real peer.
 
+pub mod access;
 pub mod ancestry;
-pub mod attesters;
 pub mod backoff;
+pub mod batch_signer;
 pub mod batch_window;
 pub mod capacities;
 pub mod certificate;
 pub mod checkpoints;
+pub mod chunk_store;
 pub mod codec;
 pub mod conflicts;
 pub mod content;
@@ -21,6 +23,7 @@ pub mod encryption;
 pub mod entry;
 pub mod environment;
 pub mod epoch;
+mod etag;
 pub mod hedging;
 pub mod ids;
 pub mod interface;

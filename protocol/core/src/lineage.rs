@@ -3,11 +3,13 @@
 //! Within one history epoch a log is linear, so a version descends from every lower one of its epoch. For the other
 //! epochs it names its last ancestor in each: a version vector whose keys are epochs.
 
+use std::ops::RangeInclusive;
+
 use serde::{Deserialize, Serialize};
 
 use crate::epoch::EpochId;
+use crate::etag::Etag;
 use crate::ids::{FileKey, Version};
-use crate::interface::Etag;
 
 /// The epochs that a lineage names besides its own. Each costs about 20 bytes in the manifest.
 const MAX_ANCESTOR_COUNT: usize = 6;
@@ -37,13 +39,15 @@ pub struct Lineage {
     original: Option<Box<(FileKey, Ancestor)>>,
     /// The highest ancestor that was replaced while its content was not known to be readable, or 0.
     unread_version: Version,
+    /// If a rollback has replaced `unread_version`, the ancestors that the restored version is or supersedes.
+    restored_versions: Option<RangeInclusive<Version>>,
 }
 
 impl Lineage {
     /// Returns the input of [`Self::follow`] for a save of the undone version `etag` of `file_key`, which has this lineage.
     pub fn describe_original(&self, file_key: FileKey, etag: Etag) -> Self {
         let ancestors = [etag.into()].into_iter().chain(self.ancestors.iter().copied()).collect();
-        Self { ancestors, original: Some(Box::new((file_key, etag.into()))), ..*self }
+        Self { ancestors, original: Some(Box::new((file_key, etag.into()))), ..self.clone() }
     }
 
     /// Returns the lineage of a version of `file_key` that is proposed in `epoch` after `base`.
@@ -63,18 +67,31 @@ impl Lineage {
         }
         ancestors.truncate(MAX_ANCESTOR_COUNT);
         let lineages = base.map(|(_, base)| base).into_iter().chain(is_same_log.then_some(self));
-        let unread_version = lineages.map(|lineage| lineage.unread_version).max().unwrap_or(0);
-        Self { epoch, ancestors, original: self.original.clone(), unread_version }
+        let last_unread = lineages.max_by_key(|lineage| lineage.unread_version);
+        let (unread_version, restored_versions) =
+            last_unread.map_or((0, None), |lineage| (lineage.unread_version, lineage.restored_versions.clone()));
+        Self { epoch, ancestors, original: self.original.clone(), unread_version, restored_versions }
     }
 
     /// Records that the content of the ancestor `version` may have been lost when it was replaced.
     pub fn with_unread_version(self, version: Version) -> Self {
-        Self { unread_version: self.unread_version.max(version), ..self }
+        if version <= self.unread_version {
+            self
+        } else {
+            Self { unread_version: version, restored_versions: None, ..self }
+        }
     }
 
-    /// Returns whether the ancestor `version`, and each later one, was readable when it was replaced.
+    /// Turns a result of [`Self::describe_original`] into that of a rollback, which skips the versions from the original up to
+    /// `newest_version`.
+    pub fn with_rollback(self, newest_version: Version) -> Self {
+        let restored_versions = self.original.as_ref().map(|original| self.unread_version + 1..=original.1.version);
+        Self { restored_versions, ..self.with_unread_version(newest_version) }
+    }
+
+    /// Returns whether the ancestor `version`, and each later one that no rollback has skipped, was readable when it was replaced.
     pub fn has_read_from(&self, version: Version) -> bool {
-        version > self.unread_version
+        version > self.unread_version || self.restored_versions.as_ref().is_some_and(|range| range.contains(&version))
     }
 
     /// Returns whether the version `etag`, which has this lineage, is proven to be `other` or to descend from it.
@@ -85,6 +102,18 @@ impl Lineage {
     /// Returns the log and the etag of the undone version that this one saves again.
     pub fn get_original(&self) -> Option<(FileKey, Etag)> {
         self.original.as_ref().map(|original| (original.0, original.1.into()))
+    }
+}
+
+impl From<Etag> for Ancestor {
+    fn from(Etag { version, salt, epoch }: Etag) -> Self {
+        Self { epoch, version, salt }
+    }
+}
+
+impl From<Ancestor> for Etag {
+    fn from(Ancestor { epoch, version, salt }: Ancestor) -> Self {
+        Self { version, salt, epoch }
     }
 }
 
@@ -140,6 +169,18 @@ mod tests {
         let (etag, lineage) = save_after(Some(&save_after(None, 1, None)), 1, None);
         let copy = lineage.describe_original(FILE, etag).follow(FileKey::from_bytes([1; 32]), EpochId(2), None);
         assert_eq!((copy.get_original(), copy.ancestors), (Some((FILE, etag)), Vec::new()));
+    }
+
+    #[test]
+    fn rollback_supersedes_what_its_original_does_until_a_later_loss() {
+        let (etag, lineage) = (0..2).fold(save_after(None, 0, None), |base, _| save_after(Some(&base), 0, None));
+        let restored = (etag, lineage.with_unread_version(1));
+        let newest = save_after(Some(&restored), 0, None);
+        let input = restored.1.describe_original(FILE, etag).with_rollback(4);
+        let rollback = (Etag::new(5, [0; 8]), input.follow(FILE, EpochId(1), Some((newest.0, &newest.1))));
+        let (_, edit) = save_after(Some(&rollback), 1, None);
+        assert_eq!([1, 2, 3, 4, 5].map(|version| edit.has_read_from(version)), [false, true, true, false, true]);
+        assert!(!edit.with_unread_version(5).has_read_from(3));
     }
 
     #[test]

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::entry::{Entry, EntryKind};
 use crate::epoch::EpochId;
 use crate::ids::{DirectoryId, FileKey, ShardId, Slot, Version};
+pub use crate::record::{Grants, LinkState};
 use crate::record::{Record, RecordKind};
 use crate::roster::Roster;
 use crate::volumes::Scope;
@@ -34,21 +35,6 @@ impl LinkClaim {
     /// Returns whether `head`, of the same log and epoch, shows a closing record or a mark after the claimed slot.
     pub fn is_refuted_by(&self, head: &Record) -> bool {
         self.slot < head.link.min_claim_slot
-    }
-}
-
-/// The shards whose acceptors may attest a link.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Grants {
-    /// At most [`MAX_LISTED_GRANTS`].
-    Shards(BTreeSet<ShardId>),
-    /// Every hash shard.
-    All,
-}
-
-impl Default for Grants {
-    fn default() -> Self {
-        Self::Shards(BTreeSet::new())
     }
 }
 
@@ -93,15 +79,6 @@ pub enum LinkChange {
     Mark,
     /// Refutes all claims, so that the next record may end the link.
     Close,
-}
-
-/// The link of a record's directory, or of the one that its parent intent creates. It is empty in a log that never had one.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct LinkState {
-    /// They last until the link ends.
-    pub grants: Grants,
-    /// Claims of lower slots are refuted. It never falls, and exceeds the record's own slot exactly if that is closing.
-    pub min_claim_slot: Slot,
 }
 
 /// Returns the directory of `entry` and its last move. Two versions of a log have the same link if those are equal.

@@ -21,4 +21,9 @@ pub trait Liveness: Send + Sync {
     fn is_suspect(&self, _server: PeerId) -> bool {
         false
     }
+
+    /// Returns whether this peer's own messages from `server` alternate between two processes.
+    fn is_duplicate(&self, _server: PeerId) -> bool {
+        false
+    }
 }

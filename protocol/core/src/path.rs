@@ -9,6 +9,10 @@ use crate::encryption::SecretKey;
 use crate::ids::{DirectoryId, FileKey, NameHash, PathHash};
 pub use crate::unicode::fold_name;
 
+/// The directory for files that no path leads to, in the root directory of the drive and of each volume. If that name is
+/// taken, it gets a suffix.
+pub const LOST_AND_FOUND: &str = "lost+found";
+
 /// The longest name, as on common local file systems.
 pub const MAX_NAME_BYTES: usize = 255;
 /// The longest path, as on Linux.
@@ -79,12 +83,17 @@ impl DrivePath {
 
     /// Returns the hashes of the root, of each directory below it and, last, of this path.
     pub fn hash_ancestors(&self, naming_key: &SecretKey) -> Vec<PathHash> {
-        let mut hashes = vec![PathHash([0; 16])];
+        let mut hashes = vec![PathHash::ROOT];
         for name in self.iterate_names() {
             hashes.push(PathHash(truncate_hash(naming_key.hash_value("path", &(hashes.last(), fold_name(name))))));
         }
         hashes
     }
+}
+
+impl PathHash {
+    /// The hash of the root directory under any key.
+    pub const ROOT: Self = Self([0; 16]);
 }
 
 impl TryFrom<String> for DrivePath {

@@ -1,5 +1,7 @@
 //! The records that logs decide.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
@@ -9,7 +11,6 @@ use crate::ids::{
     DriveId, FileKey, KeyVersion, LeaseEpoch, PeerId, RecordHash, RequestId, RosterVersion, ShardId, Signature, Slot,
     Version,
 };
-use crate::link::LinkState;
 use crate::signing::Signer;
 
 /// Names one log.
@@ -305,4 +306,28 @@ impl std::ops::Deref for SignedRecord {
     fn deref(&self) -> &Record {
         &self.record
     }
+}
+
+/// The shards whose acceptors may attest a link.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Grants {
+    /// At most [`crate::link::MAX_LISTED_GRANTS`].
+    Shards(BTreeSet<ShardId>),
+    /// Every hash shard.
+    All,
+}
+
+impl Default for Grants {
+    fn default() -> Self {
+        Self::Shards(BTreeSet::new())
+    }
+}
+
+/// The link of a record's directory, or of the one that its parent intent creates. It is empty in a log that never had one.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LinkState {
+    /// They last until the link ends.
+    pub grants: Grants,
+    /// Claims of lower slots are refuted. It never falls, and exceeds the record's own slot exactly if that is closing.
+    pub min_claim_slot: Slot,
 }

@@ -1,20 +1,16 @@
 //! A peer's private identity, and signatures.
 
-mod batch_signer;
 mod key_agreement;
-mod signature;
 
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use aws_lc_rs::signature::{ED25519, Ed25519KeyPair, KeyPair, UnparsedPublicKey};
 use parking_lot::Mutex;
 
-pub use self::batch_signer::BatchSigner;
 pub use self::key_agreement::KeyAgreement;
-pub use self::signature::{MAX_BATCH_LENGTH, Signature};
 use crate::codec::truncate_hash;
 use crate::encryption::SecretKey;
-use crate::ids::PublicKey;
+use crate::ids::{PublicKey, Signature};
 
 /// A signature recurs within one commit, and a saturated server sees about a thousand others meanwhile.
 const SIGNATURE_CACHE_LENGTH: usize = 4096;

@@ -10,6 +10,7 @@ mod reading;
 mod resaving;
 mod saving;
 mod task;
+mod undone_saves;
 
 use std::ops::Bound;
 use std::sync::Arc;
@@ -19,6 +20,7 @@ use meshdrive_blocks::transfer::{BlockService, VoteHolder};
 use meshdrive_consensus::heads::HeadStore;
 use meshdrive_consensus::membership::Membership;
 use meshdrive_consensus::paxos::Consensus;
+use meshdrive_core::chunk_store::ChunkStore;
 use meshdrive_core::content::Availability;
 use meshdrive_core::entry::Entry;
 use meshdrive_core::environment::Environment;
@@ -26,19 +28,19 @@ use meshdrive_core::liveness::Liveness;
 use meshdrive_metadata::gossip::{Eviction, MetadataReader, ServerLiveness};
 use meshdrive_metadata::namespace::{Catalog, Namespace};
 use meshdrive_roster::RosterStore;
-use meshdrive_store::ChunkStore;
 
 pub use self::pins::Pins;
+pub use self::resaving::Resaver;
 use self::resaving::ResaverServices;
-pub use self::resaving::{Resaver, UNDONE_SAVES};
 pub use self::saving::FileSaver;
 use self::saving::Uploader;
+pub use self::undone_saves::UNDONE_SAVES;
 
 /// The services of one run of one peer. `operations` implements `Drive` on them.
 #[expect(missing_docs, reason = "the type of each field describes it")]
 pub struct Services {
     pub environment: Environment,
-    pub store: Arc<ChunkStore>,
+    pub store: Arc<dyn ChunkStore>,
     pub roster: Arc<RosterStore>,
     pub heads: Arc<HeadStore>,
     pub liveness: Arc<ServerLiveness>,
@@ -58,7 +60,7 @@ pub struct Services {
 const CACHE_BYTES_PER_HEAD: u64 = 100_000;
 
 /// An undone save is compared with the head of its log until it is saved again.
-fn needs_eviction(environment: &Environment, roster: &RosterStore, heads: &HeadStore, store: &ChunkStore) -> bool {
+fn needs_eviction(environment: &Environment, roster: &RosterStore, heads: &HeadStore, store: &dyn ChunkStore) -> bool {
     !roster.get_topology().is_server(environment.peer_id)
         && heads.get_fingerprint().head_count > store.get_cache_quota() / CACHE_BYTES_PER_HEAD
         && environment.database.scan(UNDONE_SAVES, Bound::Unbounded, Bound::Unbounded, 1).is_empty()
@@ -70,7 +72,7 @@ impl Services {
     pub fn start(
         environment: Environment,
         roster: Arc<RosterStore>,
-        store: Arc<ChunkStore>,
+        store: Arc<dyn ChunkStore>,
         wrap_availability: impl FnOnce(Arc<BlockService>) -> Arc<dyn Availability>,
     ) -> Self {
         let heads = HeadStore::start(environment.clone(), roster.clone());
@@ -84,7 +86,7 @@ impl Services {
         };
         let consensus = Consensus::start(environment.clone(), roster.clone(), heads.clone(), holder, find_downtime);
         let is_local = |entry: &Entry| entry.content.as_ref().is_some_and(|content| store.contains(content.root.id));
-        let eviction = needs_eviction(&environment, &roster, &heads, &store).then(|| {
+        let eviction = needs_eviction(&environment, &roster, &heads, &*store).then(|| {
             Eviction::begin(&environment, &heads, Pins::list_pinned_directories(&environment.database), &is_local)
         });
         let metadata_reader = MetadataReader::start(

@@ -39,6 +39,14 @@ fn check_catalog_options(options: ReadOptions) -> DriveResult<()> {
     Ok(())
 }
 
+impl Services {
+    /// Every write runs through this, so that no loss of access denies one that has taken effect.
+    async fn run_write<T, F: Future<Output = DriveResult<T>>>(&self, write: impl FnOnce() -> F) -> DriveResult<T> {
+        let start_version = self.roster.get_roster().version;
+        self.namespace.qualify_refusal(start_version, write().await)
+    }
+}
+
 #[async_trait]
 impl Drive for Services {
     async fn get_info(&self, path: &DrivePath, options: ReadOptions) -> DriveResult<VersionInfo> {
@@ -69,7 +77,7 @@ impl Drive for Services {
         body: Body,
         options: WriteOptions,
     ) -> DriveResult<VersionInfo> {
-        self.finish_save(path, self.saver.save_file(path, mode, body, options).await).await
+        self.finish_save(path, self.run_write(|| self.saver.save_file(path, mode, body, options)).await).await
     }
 
     async fn write_file_set(
@@ -77,7 +85,7 @@ impl Drive for Services {
         parts: DriveStream<FileSetPart>,
         options: WriteOptions,
     ) -> DriveResult<Vec<VersionInfo>> {
-        let result = self.saver.save_file_set(parts, options).await;
+        let result = self.run_write(|| self.saver.save_file_set(parts, options)).await;
         let versions = match &result {
             Ok(saved) => saved.as_slice(),
             Err(DriveError::StaleVersion(Some(current)) | DriveError::PreconditionRequired(current)) => {
@@ -96,30 +104,30 @@ impl Drive for Services {
         version: u64,
         options: WriteOptions,
     ) -> DriveResult<VersionInfo> {
-        self.finish_save(path, self.namespace.save_copy(path, source, version, options).await).await
+        self.finish_save(path, self.run_write(|| self.namespace.save_copy(path, source, version, options)).await).await
     }
 
     async fn set_attributes(&self, path: &DrivePath, options: WriteOptions) -> DriveResult<VersionInfo> {
-        self.finish_save(path, self.namespace.set_attributes(path, options).await).await
+        self.finish_save(path, self.run_write(|| self.namespace.set_attributes(path, options)).await).await
     }
 
     async fn delete_file(&self, path: &DrivePath, options: WriteOptions) -> DriveResult<VersionInfo> {
-        self.finish_save(path, self.namespace.delete_file(path, options).await).await
+        self.finish_save(path, self.run_write(|| self.namespace.delete_file(path, options)).await).await
     }
 
     async fn move_entry(&self, request: MoveRequest, options: WriteOptions) -> DriveResult<VersionInfo> {
         let (source, destination) = (request.from.clone(), request.to.clone());
-        let result = self.namespace.move_entry(request, options).await;
+        let result = self.run_write(|| self.namespace.move_entry(request, options)).await;
         self.pins.record_reply(&source, &result);
         self.finish_save(&destination, result).await
     }
 
     async fn create_directory(&self, path: &DrivePath, options: WriteOptions) -> DriveResult<VersionInfo> {
-        self.finish_save(path, self.namespace.create_directory(path, options).await).await
+        self.finish_save(path, self.run_write(|| self.namespace.create_directory(path, options)).await).await
     }
 
     async fn remove_directory(&self, path: &DrivePath, options: WriteOptions) -> DriveResult<VersionInfo> {
-        self.finish_save(path, self.namespace.remove_directory(path, options).await).await
+        self.finish_save(path, self.run_write(|| self.namespace.remove_directory(path, options)).await).await
     }
 
     async fn mark_directory(&self, path: &DrivePath, timeout: Duration) -> DriveResult<TreeMark> {
@@ -190,7 +198,7 @@ impl Drive for Services {
     }
 
     async fn acquire_lease(&self, path: &DrivePath, ttl: Duration, options: WriteOptions) -> DriveResult<LeaseGrant> {
-        let result = self.namespace.acquire_lease(path, ttl, options).await;
+        let result = self.run_write(|| self.namespace.acquire_lease(path, ttl, options)).await;
         self.pins.record_reply(path, &result);
         self.finish_reply(result).await
     }

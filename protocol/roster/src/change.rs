@@ -1,7 +1,9 @@
 //! The changes that roster records hold, and their effect on the roster.
 
 pub(crate) mod abridgement;
+pub(crate) mod access;
 pub(crate) mod epochs;
+pub(crate) mod key_grants;
 pub(crate) mod recovery;
 pub(crate) mod volumes;
 
@@ -12,14 +14,16 @@ use meshdrive_core::capacities::Capacities;
 use meshdrive_core::codec::{decode, encode};
 use meshdrive_core::content::TreeRoot;
 use meshdrive_core::epoch::EpochPlan;
-use meshdrive_core::ids::{FileKey, Generation, MemberId, PeerId, PublicKey, ShardId, SiteId, Version};
+use meshdrive_core::ids::{FileKey, Generation, MemberId, PeerId, PublicKey, ShardId, SiteId, Version, VolumeId};
 use meshdrive_core::record::{Record, RecordKind};
-use meshdrive_core::roster::{AcceptorSet, LinkClass, PeerKind, Role, Roster, Shard};
-use meshdrive_core::volumes::Scope;
+use meshdrive_core::roster::{AcceptorSet, LinkClass, Peer, PeerKind, Role, Roster, Shard};
+use meshdrive_core::volumes::{Scope, Volume};
 use serde::{Deserialize, Serialize};
 
 use self::abridgement::decode_abridged_change;
+use self::access::{AccessChange, Reassessment};
 use self::epochs::apply_epoch_plan;
+use self::key_grants::{KeyGrants, SignedKeyGrants, apply_key_grants};
 use self::recovery::Recovery;
 use self::volumes::VolumeChange;
 use crate::error::RosterError;
@@ -35,7 +39,8 @@ pub enum RosterChange {
     Enrol(Box<Enrolment>),
     /// Adds to the pending removal, whose servers must first be drained. Admins only.
     BeginRemoval(Removal),
-    /// Removes members and peers, and rotates the drive key. Admins only, but a server may finish the pending removal.
+    /// Removes members and peers, and rotates the drive key. Admins only, but a server may finish the pending removal, or
+    /// remove members that have an expiry.
     Remove(Removal, Rotation),
     /// Changes a role, with a key rotation if that revokes write permission. Admins only.
     SetRole(MemberId, Role, Option<Rotation>),
@@ -92,6 +97,10 @@ pub enum RosterChange {
     Checkpoint(BTreeSet<Scope>),
     /// Changes the volume table. Admins only, but a server may undo a deletion.
     ChangeVolume(VolumeChange),
+    /// Changes who has access, and then grants volume keys. Any loss raises the key version. Admins only.
+    ChangeAccess(AccessChange, Vec<KeyGrants>),
+    /// Grants volume keys. The author's signature is the authorisation, so any server may write it.
+    ShareKeys(SignedKeyGrants),
 }
 
 /// A new peer with its grant of the newest drive key.
@@ -99,7 +108,7 @@ pub enum RosterChange {
 pub struct Enrolment {
     /// The peer and its ticket.
     pub request: JoinRequest,
-    /// Sealed by the record's writer.
+    /// Sealed by the record's writer. A guest's is empty.
     pub grant: Grant,
 }
 
@@ -129,6 +138,20 @@ impl RosterChange {
         }
     }
 
+    /// Returns whether this change may raise the key version.
+    pub fn may_raise_key_version(&self) -> bool {
+        self.get_rotation().is_some()
+            || matches!(self, Self::ChangeAccess(..) | Self::SetRole(..) | Self::ChangePeer { .. })
+    }
+
+    /// Returns the grants of volume keys that are part of this change.
+    pub(crate) fn list_key_grants(&self) -> &[KeyGrants] {
+        match self {
+            Self::ChangeAccess(_, items) | Self::ShareKeys(SignedKeyGrants { items, .. }) => items,
+            _ => &[],
+        }
+    }
+
     /// Returns the rotation if it is the end of this change's encoding, and may be abridged.
     pub(crate) fn get_final_rotation(&mut self) -> Option<&mut Rotation> {
         match self {
@@ -141,15 +164,39 @@ impl RosterChange {
 
     /// Applies this validated change to `roster`, whose version is already that of the change's record.
     pub(crate) fn apply_to(&self, roster: &mut Roster) {
+        let is_rotation = self.get_rotation().is_some();
+        roster.key_version += u32::from(is_rotation);
+        self.change_rows(roster);
+        let is_affected = |peer: &Peer| match self {
+            Self::Enrol(_) => peer.id.0 as usize == roster.peers.len() - 1,
+            Self::Remove(removal, _) | Self::LockOut(removal, _) => removal.includes_peer(peer),
+            Self::Recover(recovery) => recovery.removal.includes_peer(peer),
+            Self::SetRole(member, ..) => peer.member == *member,
+            Self::ChangePeer { peer: moved, .. } => peer.id == *moved,
+            _ => false,
+        };
+        if is_rotation || matches!(self, Self::Enrol(_) | Self::SetRole(..) | Self::ChangePeer { .. }) {
+            Reassessment::for_peers(roster, is_affected, is_rotation).apply_to(roster);
+        }
+        apply_key_grants(roster, self.list_key_grants());
+    }
+
+    fn change_rows(&self, roster: &mut Roster) {
         let version = roster.version;
-        roster.key_version += u32::from(self.get_rotation().is_some());
         match self {
-            Self::Enrol(enrolment) => enrolment.request.peer.add_to(roster, enrolment.request.ticket.terms.role),
-            Self::BeginRemoval(removal) => Self::SetDraining(removal.list_servers(roster), true).apply_to(roster),
+            Self::Enrol(enrolment) => {
+                let terms = &enrolment.request.ticket.terms;
+                if roster.access.unattended_tickets.contains(&terms.ticket_key) {
+                    roster.access.unattended_laptops.insert(PeerId(roster.peers.len() as u32));
+                }
+                enrolment.request.peer.add_to(roster, terms.role);
+            }
+            Self::BeginRemoval(removal) => Self::SetDraining(removal.list_servers(roster), true).change_rows(roster),
             Self::Remove(removal, _) => {
                 for member in &removal.members {
                     roster.members[member.0 as usize].roles.push((version, None));
                     roster.locked_out_members.remove(member);
+                    roster.access.expiry_times.remove(member);
                 }
                 for peer in roster.peers.iter_mut().filter(|peer| removal.includes_peer(peer)) {
                     peer.removed_at.get_or_insert(version);
@@ -173,12 +220,18 @@ impl RosterChange {
                 scopes.iter().for_each(|&scope| roster.checkpoints.entry(scope).or_default().add_checkpoint(version))
             }
             Self::ChangeVolume(change) => change.apply_to(roster),
-            Self::ChangeTickets { .. } => {}
+            Self::ChangeAccess(change, _) => change.apply_to(roster),
+            Self::ChangeTickets { .. } | Self::ShareKeys(_) => {}
             &Self::ChangeDrive { retention_seconds, repair_delay_seconds } => {
                 (roster.retention_seconds, roster.repair_delay_seconds) = (retention_seconds, repair_delay_seconds);
             }
             Self::ChangePeer { peer, site, address } => {
                 let peer = &mut roster.peers[peer.0 as usize];
+                let sites = roster.access.peer_sites.entry(peer.id).or_default();
+                if sites.get_value().is_none() {
+                    sites.set_value(0, peer.site);
+                }
+                sites.set_value(version, *site);
                 (peer.site, peer.address) = (*site, address.clone());
             }
             &Self::Purge(file_key, root, purged) => {
@@ -229,4 +282,8 @@ impl RosterChange {
 
 pub(crate) fn get_shard_mut(roster: &mut Roster, shard: ShardId) -> &mut Shard {
     if shard == ShardId::ROSTER { &mut roster.roster_shard } else { &mut roster.shards[usize::from(shard.0)] }
+}
+
+pub(crate) fn get_volume(roster: &Roster, id: VolumeId) -> Result<&Volume, RosterError> {
+    roster.get_volume(id).ok_or_else(|| RosterError::Invalid(format!("volume {id} does not exist")))
 }

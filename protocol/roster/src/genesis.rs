@@ -177,6 +177,7 @@ fn build_first_roster(spec: &DriveSpec, drive_id: DriveId) -> Result<Roster, Ros
         epochs: Default::default(),
         checkpoints: Default::default(),
         volumes: Default::default(),
+        access: Default::default(),
         record_ids: Vec::new(),
     };
     for (index, peer) in spec.peers.iter().enumerate() {

@@ -1,17 +1,23 @@
 //! Drive keys: HPKE grants, rotation, and the keys that one peer can unwrap.
 
+pub(crate) mod grants;
+mod volume_keys;
+
+use std::collections::BTreeMap;
+
 use hpke::aead::ChaCha20Poly1305;
 use hpke::kdf::HkdfSha256;
 use hpke::kem::X25519HkdfSha256;
 use hpke::{Deserializable, HpkeError, Kem, OpModeR, OpModeS, Serializable};
 use meshdrive_core::codec::hash_value;
 use meshdrive_core::encryption::SecretKey;
-use meshdrive_core::ids::{DriveId, KeyVersion, PeerId, RosterVersion};
+use meshdrive_core::ids::{DriveId, KeyVersion, PeerId, RosterVersion, VolumeId};
 use meshdrive_core::roster::Roster;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use serde::{Deserialize, Serialize};
 
+use self::volume_keys::VolumeKeys;
 use crate::error::{RosterError, require};
 use crate::removal::Removal;
 
@@ -20,7 +26,7 @@ pub fn derive_grant_key(grant_seed: &SecretKey) -> [u8; 32] {
     X25519HkdfSha256::derive_keypair(grant_seed.as_bytes()).1.to_bytes().into()
 }
 
-/// One version of the drive key, encrypted for one peer.
+/// One version of the drive key or of a volume key, encrypted for one peer.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Grant {
     encapsulated_key: [u8; 32],
@@ -29,6 +35,9 @@ pub struct Grant {
 }
 
 impl Grant {
+    /// Opens nothing. The enrolment of a guest's peer has it.
+    pub const EMPTY: Self = Self { encapsulated_key: [0; 32], ciphertext: [0; 48] };
+
     /// Encrypts `drive_key`, which is version `key_version`, for the owner of `grant_key`.
     pub fn seal(
         drive_id: DriveId,
@@ -36,15 +45,19 @@ impl Grant {
         drive_key: &SecretKey,
         grant_key: &[u8; 32],
     ) -> Result<Self, RosterError> {
+        Self::seal_in(&hash_value("grant", &(drive_id, key_version)), drive_key, grant_key)
+    }
+
+    fn seal_in(context: &[u8; 32], key: &SecretKey, grant_key: &[u8; 32]) -> Result<Self, RosterError> {
         let describe_error = |error: HpkeError| RosterError::Invalid(format!("the grant key is unusable: {error}"));
-        // The ephemeral key protects only `drive_key`, so it can be derived from it. Any recipient can then verify all grants.
-        let mut generator = StdRng::from_seed(drive_key.hash_value("grant randomness", grant_key));
+        // The ephemeral key protects only `key`, so it can be derived from it. Any recipient can then verify all grants.
+        let mut generator = StdRng::from_seed(key.hash_value("grant randomness", grant_key));
         let (encapsulated_key, ciphertext) =
             hpke::single_shot_seal_with_rng::<ChaCha20Poly1305, HkdfSha256, X25519HkdfSha256>(
                 &OpModeS::Base,
                 &Deserializable::from_bytes(grant_key).map_err(describe_error)?,
-                &hash_value("grant", &(drive_id, key_version)),
-                drive_key.as_bytes(),
+                context,
+                key.as_bytes(),
                 &[],
                 &mut generator,
             )
@@ -55,11 +68,15 @@ impl Grant {
 
     /// Returns the drive key, or `None` if the grant is for another peer, drive or key version.
     pub fn open(&self, drive_id: DriveId, key_version: KeyVersion, grant_seed: &SecretKey) -> Option<SecretKey> {
+        self.open_in(&hash_value("grant", &(drive_id, key_version)), grant_seed)
+    }
+
+    fn open_in(&self, context: &[u8; 32], grant_seed: &SecretKey) -> Option<SecretKey> {
         let plaintext = hpke::single_shot_open::<ChaCha20Poly1305, HkdfSha256, X25519HkdfSha256>(
             &OpModeR::Base,
             &X25519HkdfSha256::derive_keypair(grant_seed.as_bytes()).0,
             &Deserializable::from_bytes(&self.encapsulated_key).ok()?,
-            &hash_value("grant", &(drive_id, key_version)),
+            context,
             &self.ciphertext,
             &[],
         );
@@ -98,26 +115,40 @@ fn derive_predecessor_key(drive_key: &SecretKey) -> SecretKey {
     drive_key.derive_key("predecessor", &())
 }
 
-/// The drive keys of one peer. They are unwrapped at first use and never stored.
+/// The keys of one peer. They are unwrapped at first use and never stored.
 pub(crate) struct KeyRing {
     drive_id: DriveId,
     own_id: PeerId,
     grant_seed: SecretKey,
+    /// That of the newest roster.
+    key_version: KeyVersion,
     /// This peer's newest grant.
     grant: Option<(KeyVersion, Grant)>,
-    /// Index `i` holds key version `i + 1` under key version `i + 2`.
-    sealed_predecessors: Vec<Vec<u8>>,
-    /// Index `i` holds key version `i + 1`.
+    /// The first key version of each drive key after the first, with the previous key under it.
+    sealed_predecessors: Vec<(KeyVersion, Vec<u8>)>,
+    /// The drive keys, oldest first.
     keys: Vec<SecretKey>,
     /// The slots of the rotations that are stored with their grants, in ascending order.
     whole_rotations: Vec<RosterVersion>,
     last_rotation: Option<RosterVersion>,
+    volumes: BTreeMap<VolumeId, VolumeKeys>,
 }
 
 impl KeyRing {
     pub fn new(drive_id: DriveId, own_id: PeerId, grant_seed: SecretKey) -> Self {
-        let (sealed_predecessors, keys, whole_rotations, last_rotation) = Default::default();
-        Self { drive_id, own_id, grant_seed, grant: None, sealed_predecessors, keys, whole_rotations, last_rotation }
+        let (sealed_predecessors, keys, whole_rotations, last_rotation, volumes) = Default::default();
+        Self {
+            drive_id,
+            own_id,
+            grant_seed,
+            key_version: 1,
+            grant: None,
+            sealed_predecessors,
+            keys,
+            whole_rotations,
+            last_rotation,
+            volumes,
+        }
     }
 
     /// Returns a ring of the same peer without any grant.
@@ -135,11 +166,16 @@ impl KeyRing {
 
     /// Stores this peer's grant of the newest key version.
     pub fn set_grant(&mut self, grant: &Grant) {
-        self.grant = Some((self.sealed_predecessors.len() as KeyVersion + 1, grant.clone()));
+        self.grant = Some((self.key_version, grant.clone()));
     }
 
+    pub fn set_key_version(&mut self, key_version: KeyVersion) {
+        self.key_version = key_version;
+    }
+
+    /// Takes the rotation that has begun the newest key version.
     pub fn add_rotation(&mut self, slot: RosterVersion, rotation: &Rotation) {
-        self.sealed_predecessors.push(rotation.sealed_predecessor.clone());
+        self.sealed_predecessors.push((self.key_version, rotation.sealed_predecessor.clone()));
         self.last_rotation = Some(slot);
         self.add_grants(slot, rotation);
     }
@@ -148,7 +184,8 @@ impl KeyRing {
     pub fn add_grants(&mut self, slot: RosterVersion, rotation: &Rotation) {
         self.whole_rotations.extend((!rotation.grants.is_empty()).then_some(slot));
         if let Some((_, grant)) = rotation.grants.iter().find(|(peer, _)| *peer == self.own_id) {
-            self.set_grant(grant);
+            self.grant = self.sealed_predecessors.last().map(|&(key_version, _)| (key_version, grant.clone()));
+            self.retry_volume_grants();
         }
     }
 
@@ -188,18 +225,24 @@ impl KeyRing {
         Ok(())
     }
 
+    /// Returns the index in `keys` of the drive key that `key_version` uses.
+    fn find_key_index(&self, key_version: KeyVersion) -> usize {
+        self.sealed_predecessors.partition_point(|&(first_version, _)| first_version <= key_version)
+    }
+
     pub fn get_key(&mut self, key_version: KeyVersion) -> Option<SecretKey> {
-        if key_version as usize > self.keys.len() && key_version <= self.grant.as_ref()?.0 {
+        let index = (1..=self.key_version).contains(&key_version).then(|| self.find_key_index(key_version))?;
+        if index >= self.keys.len() && index <= self.find_key_index(self.grant.as_ref()?.0) {
             self.keys.extend(self.unwrap_keys(self.keys.len())?);
         }
-        self.keys.get(key_version.checked_sub(1)? as usize).cloned()
+        self.keys.get(index).cloned()
     }
 
     /// Returns the keys after the first `known_count`, up to that of the grant.
     fn unwrap_keys(&self, known_count: usize) -> Option<Vec<SecretKey>> {
         let (granted_version, grant) = self.grant.as_ref()?;
         let mut keys = vec![grant.open(self.drive_id, *granted_version, &self.grant_seed)?];
-        for sealed in self.sealed_predecessors[known_count..*granted_version as usize - 1].iter().rev() {
+        for (_, sealed) in self.sealed_predecessors[known_count..self.find_key_index(*granted_version)].iter().rev() {
             let mut buffer = sealed.clone();
             derive_predecessor_key(keys.last()?).decrypt(&[], &mut buffer).ok()?;
             keys.push(SecretKey::from_bytes(buffer.try_into().ok()?));

@@ -1,6 +1,6 @@
 //! Names of drives, members, peers, sites and hosts. They keep their spelling and compare without letter case.
 
-use meshdrive_core::ids::{MemberId, SiteId};
+use meshdrive_core::ids::{GroupId, MemberId, SiteId};
 use meshdrive_core::roster::{Peer, Roster};
 use meshdrive_core::unicode::iterate_lowercase;
 
@@ -35,6 +35,11 @@ pub fn find_member(roster: &Roster, name: &str) -> Option<MemberId> {
     let index =
         members.position(|member| is_same_name(&member.name, name) && member.get_role_at(roster.version).is_some())?;
     Some(MemberId(index as u32))
+}
+
+/// Returns the group called `name`.
+pub fn find_group(roster: &Roster, name: &str) -> Option<GroupId> {
+    roster.access.group_names.iter().position(|group| is_same_name(group, name)).map(|index| GroupId(index as u32))
 }
 
 /// Returns the peer called `name`, unless it is removed.

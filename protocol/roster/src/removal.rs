@@ -60,7 +60,8 @@ impl Removal {
 
     /// Returns the peers of `roster` that get the key of this removal's rotation.
     pub fn iterate_grant_recipients<'a>(&'a self, roster: &'a Roster) -> impl Iterator<Item = &'a Peer> {
-        self.iterate_remaining_peers(roster).filter(|peer| !roster.locked_out_members.contains(&peer.member))
+        let is_excluded = |member| roster.locked_out_members.contains(&member) || roster.is_guest(member);
+        self.iterate_remaining_peers(roster).filter(move |peer| !is_excluded(peer.member))
     }
 
     /// Returns who loses access by a `RosterChange::LockOut`: the laptops, and the members that still have access.

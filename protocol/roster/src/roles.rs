@@ -43,6 +43,12 @@ pub(crate) fn is_signed_by_admin(
 
 /// Checks that `peer` belongs to an admin.
 pub fn check_admin(roster: &Roster, peer: PeerId) -> Result<(), RosterError> {
+    let member_role = get_current_peer(roster, peer).and_then(|peer| get_current_role(roster, peer.member));
+    require!(
+        is_admin(roster, peer) || member_role != Some(Role::Admin),
+        Forbidden,
+        "this operation needs an admin's laptop: in a drive with access lists, servers and unattended peers are no admins"
+    );
     require!(is_admin(roster, peer), Forbidden, "this operation needs a peer whose member has the admin role");
     Ok(())
 }

@@ -14,6 +14,7 @@ use serde_json::json;
 
 use super::differences::{Differences, ExtraEntry, Respelling};
 use crate::commands::remove::delete_files;
+use crate::copy_records::TreeOrigin;
 use crate::failure::Failures;
 use crate::session::allow_missing;
 use crate::transfer::batch::{BatchOptions, Outcome};
@@ -21,7 +22,6 @@ use crate::transfer::congestion::CongestionRetries;
 use crate::transfer::directory_modes::upload_directory;
 use crate::transfer::exclusions::ExcludedPaths;
 use crate::transfer::local_tree::{DirectoryAttributes, LocalEntry, LocalTree, UploadItem};
-use crate::transfer::tree_origin::TreeOrigin;
 use crate::transfer::upload::units::group_units;
 use crate::transfer::upload::{BasePolicy, Uploader};
 

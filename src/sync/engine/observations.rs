@@ -45,6 +45,8 @@ pub struct Listing {
     undone_versions: Vec<Update>,
     /// The root directories of the homes, if the drive's root directory cannot be listed.
     home_roots: Vec<VersionInfo>,
+    /// The recorded volumes that the listing omits although they exist.
+    hidden_volumes: Vec<RemoteEntry>,
 }
 
 #[derive(Default)]
@@ -141,6 +143,24 @@ async fn list_undone_versions(
         updates.extend(update);
     }
     updates
+}
+
+/// Returns those of the recorded volume `roots` that `entries` omit, and that the drive does not show as deleted.
+///
+/// The member has lost access to them. They stay in the tree, where their listings fail, so no local file is deleted.
+async fn list_hidden_volumes(
+    Executor { drive, timeout, .. }: &Executor,
+    entries: &[DirectoryEntry],
+    roots: Vec<RemoteEntry>,
+) -> Vec<RemoteEntry> {
+    let options = ReadOptions { timeout: *timeout, ..ReadOptions::default() };
+    let select_hidden = async |root: RemoteEntry| {
+        let result = drive.get_info(&root.name.parse().ok()?, options).await;
+        (!matches!(result, Err(DriveError::NotFound { .. }))).then_some(root)
+    };
+    let listed_ids: HashSet<FileId> = entries.iter().map(|entry| entry.file_id).collect();
+    let omitted_roots = roots.into_iter().filter(|root| !listed_ids.contains(&root.file_id));
+    join_all(omitted_roots.map(select_hidden)).await.into_iter().flatten().collect()
 }
 
 /// Describes the root directories of the homes. They are final, so no quorum is needed.
@@ -258,7 +278,7 @@ impl Engine {
             RemoteEvent::Subscribed => self.restart_listings(),
             RemoteEvent::Recovered => self.is_outdated = true,
             RemoteEvent::Interrupted(error) => {
-                self.needs_report |= self.outages.insert(Key::new(), error).is_none();
+                self.needs_report |= self.outages.insert(Key::new(), error.clone()) != Some(error);
                 self.listings = Listings::default();
             }
             RemoteEvent::Version(mut info) => {
@@ -337,7 +357,9 @@ impl Engine {
                 let remote = &self.tree.get_node(&key).record.as_ref()?.remote;
                 Some((remote.file_id, (key, remote.clone())))
             };
-            let recorded = self.tree.list_children(&key).into_iter().filter_map(describe_record).collect();
+            let recorded = HashMap::from_iter(self.tree.list_children(&key).into_iter().filter_map(describe_record));
+            let volume_roots = recorded.values().map(|(_, remote)| remote).filter(|remote| remote.is_volume_root());
+            let volume_roots = Vec::from_iter(volume_roots.cloned());
             started_keys.insert(key.clone());
             tasks.spawn(async move {
                 let list_entries = async {
@@ -347,13 +369,16 @@ impl Engine {
                     }
                 };
                 let result = list_entries.await;
-                let undone_versions = match &result {
-                    Ok(entries) => list_undone_versions(&executor, entries, recorded).await,
-                    Err(_) => Vec::new(),
+                let (undone_versions, hidden_volumes) = match &result {
+                    Ok(entries) => (
+                        list_undone_versions(&executor, entries, recorded).await,
+                        list_hidden_volumes(&executor, entries, volume_roots).await,
+                    ),
+                    Err(_) => Default::default(),
                 };
                 let home_roots =
                     if is_drive_root && result.is_err() { list_home_roots(&executor).await } else { Vec::new() };
-                Listing { key, sequence_number, result, undone_versions, home_roots }
+                Listing { key, sequence_number, result, undone_versions, home_roots, hidden_volumes }
             });
         }
         if !*is_enabled || tasks.len() == MAX_CONCURRENT_LISTINGS {
@@ -373,7 +398,7 @@ impl Engine {
 
     pub(super) fn finish_listing(
         &mut self,
-        Listing { key, sequence_number, result, undone_versions, home_roots }: Listing,
+        Listing { key, sequence_number, result, undone_versions, home_roots, hidden_volumes }: Listing,
     ) -> Result<()> {
         for info in home_roots {
             if let Some(key) = self.roots.find_key(&info.path).filter(|key| !self.tree.get_volume_keys().contains(key))
@@ -404,7 +429,7 @@ impl Engine {
         for entry in entries.iter().filter(|entry| entry.lease_member.is_some()) {
             self.lease_holders.request_query(join_key(&key, &entry.name));
         }
-        let entries = Vec::from_iter(entries.into_iter().map(RemoteEntry::from));
+        let entries = Vec::from_iter(entries.into_iter().map(RemoteEntry::from).chain(hidden_volumes));
         let is_new = self.tree.get_node(&key).get_kinds() == [None, None, Some(Kind::Directory)];
         let may_be_move = is_new && entries.iter().any(|entry| self.move_hints.is_recorded(entry));
         let removed_keys = self.tree.apply_listing(&key, sequence_number, entries);

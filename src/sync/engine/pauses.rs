@@ -50,6 +50,12 @@ impl Engine {
             .is_some_and(|(_, error)| matches!(error.downcast_ref(), Some(DriveError::NotFound { .. })))
     }
 
+    /// Returns why the member may not list or watch the remote root.
+    fn find_root_refusal(&self) -> Option<&DriveError> {
+        let listing_error = self.listings.failures.get("").and_then(|(_, error)| error.downcast_ref());
+        listing_error.into_iter().chain(self.outages.get("")).find(|error| matches!(error, DriveError::Forbidden(_)))
+    }
+
     pub(super) fn poll_answer(&mut self) {
         if let Some(answer) = self.executor.store.take_answer() {
             (self.pauses.answer, self.pauses.answered_keys, self.needs_plan) = (Some(answer), None, true);
@@ -214,13 +220,26 @@ impl Engine {
             Some(format!(
                 "{remote_path} was deleted or moved on the drive. Synchronize its new path, or save it again: {command} --restore"
             ))
+        } else if let Some(cause) = self.find_root_refusal().filter(|_| !self.is_single_pass) {
+            Some(format!("{cause}. The files in {local_path} stay as they are"))
         } else if self.pauses.guard.is_paused() {
             // The pause of an earlier process has no counts until the first plan.
             let changes = match self.pauses.guard.count_held_changes() {
-                [0, 0] => "delete or overwrite many files".to_owned(),
+                [0, 0, 0] => "delete or overwrite many files".to_owned(),
+                [0, 0, copy_count] => {
+                    return Some(format!(
+                        "{local_path} would save {} on the drive. Allow that with `{command} --confirm`, or delete those files",
+                        format_count(copy_count as u64, "refused edit")
+                    ));
+                }
                 counts => {
-                    let [deletions, overwrites] = counts.map(|count| format_count(count as u64, "file"));
-                    format!("delete {deletions} and overwrite {overwrites}")
+                    let [deletions, overwrites, _] = counts.map(|count| format_count(count as u64, "file"));
+                    let suffix = if counts[2] > 0 {
+                        format!(", and save {}", format_count(counts[2] as u64, "refused edit"))
+                    } else {
+                        String::new()
+                    };
+                    format!("delete {deletions} and overwrite {overwrites}{suffix}")
                 }
             };
             Some(format!(

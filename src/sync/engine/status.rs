@@ -131,6 +131,7 @@ impl Engine {
             paused: self.describe_pause(),
             saved_count: self.tree.get_recorded_file_count() - changed_count,
             pending_count: pending_nodes.len(),
+            unsaved_count: pending_nodes.iter().filter(|(_, node)| node.has_local_change()).count(),
             conflict_count: self.tree.get_conflict_keys().len(),
             files: files.take(MAX_SYNC_FILE_COUNT).collect(),
         }

@@ -1,4 +1,4 @@
-//! Holds back a mass deletion or overwrite until the user has answered.
+//! Holds back a mass deletion or overwrite, or many conflict copies, until the user has answered.
 
 use std::collections::{HashMap, HashSet};
 use std::time::Duration;
@@ -8,6 +8,9 @@ use crate::sync::model::{Action, Node, Plan, Tree, Update};
 
 /// Changes that were started this recently count together with the outstanding ones.
 const WINDOW: Duration = Duration::from_secs(60);
+
+/// This many conflict copies are a mass change too. A restore on the drive turns held overwrites into them.
+const MAX_COPY_COUNT: usize = 100;
 
 /// When the deletion, and when the overwrite, of each file was started within the last minute.
 pub type RecentChanges = [HashMap<Key, Duration>; 2];
@@ -27,7 +30,9 @@ pub struct MassChangeGuard {
     confirmed_keys: HashSet<Key>,
     /// The deletions and the overwrites that wait for an answer.
     held_keys: [HashSet<Key>; 2],
-    /// The files whose changes have caused a pause. It lasts while any of them would be deleted or overwritten.
+    /// The conflict copies that wait for an answer, and the stale edits that may become further ones.
+    held_copy_keys: HashSet<Key>,
+    /// The files whose changes have caused a pause. It lasts while any of them would change the drive.
     pausing_keys: HashSet<Key>,
 }
 
@@ -41,19 +46,27 @@ impl MassChangeGuard {
             max_count,
             start_times,
         });
-        Self { limits, confirmed_keys: HashSet::new(), held_keys: Default::default(), pausing_keys }
+        let (confirmed_keys, held_keys, held_copy_keys) = Default::default();
+        Self { limits, confirmed_keys, held_keys, held_copy_keys, pausing_keys }
     }
 
     /// Removes the actions that need an answer from `plan`. `now` is the time since the Unix epoch. If the local directory
     /// `is_empty`, a single deletion needs one.
     pub fn filter_plan(&mut self, plan: &mut Plan, tree: &Tree, is_empty: bool, now: Duration) {
-        let outstanding_keys = [&plan.deleted_keys, &plan.overwritten_keys].map(|keys| -> HashSet<Key> {
+        let planned_keys = [&plan.deleted_keys, &plan.overwritten_keys, &plan.stale_keys, &plan.copy_keys];
+        let [deleted_keys, overwritten_keys, stale_keys, copy_keys] = planned_keys.map(|keys| -> HashSet<Key> {
             keys.iter().filter(|key| !self.confirmed_keys.contains(*key)).cloned().collect()
         });
+        let (outstanding_keys, conflict_keys) = ([deleted_keys, overwritten_keys], &stale_keys | &copy_keys);
+        // Many stale edits alone are no mass change: an interrupted pull leaves them too.
+        if !copy_keys.is_empty() && conflict_keys.len() >= MAX_COPY_COUNT {
+            self.pausing_keys.extend(conflict_keys.iter().cloned());
+        }
         // A plan omits the changes in unlisted directories.
         if tree.get_unlisted_keys().is_empty() {
-            self.pausing_keys.retain(|key| outstanding_keys.iter().any(|keys| keys.contains(key)));
-            let keys = plan.deleted_keys.iter().chain(&plan.overwritten_keys);
+            self.pausing_keys
+                .retain(|key| outstanding_keys.iter().chain([&conflict_keys]).any(|keys| keys.contains(key)));
+            let keys = planned_keys.into_iter().flatten();
             self.confirmed_keys = keys.filter(|key| self.confirmed_keys.contains(*key)).cloned().collect();
         }
         self.limits.iter_mut().for_each(|limit| limit.start_times.retain(|_, time| time.abs_diff(now) < WINDOW));
@@ -72,7 +85,11 @@ impl MassChangeGuard {
         }
         let is_paused = self.is_paused();
         plan.actions.retain(|action| {
-            let Action::Push(pushed_keys) = action else { return true };
+            let pushed_keys = match action {
+                Action::Push(keys) => keys,
+                Action::Pull(keys) => return !is_paused || !keys.iter().any(|key| stale_keys.contains(key)),
+                _ => return true,
+            };
             for (limit, keys) in self.limits.iter_mut().zip(&outstanding_keys) {
                 // A unit counts once.
                 match pushed_keys.iter().find(|key| keys.contains(*key)) {
@@ -81,9 +98,10 @@ impl MassChangeGuard {
                     None => {}
                 }
             }
-            true
+            !is_paused || !pushed_keys.iter().any(|key| copy_keys.contains(key))
         });
-        self.held_keys = if is_paused { outstanding_keys } else { Default::default() };
+        (self.held_keys, self.held_copy_keys) =
+            if is_paused { (outstanding_keys, conflict_keys) } else { Default::default() };
     }
 
     /// Returns whether changes wait for an answer.
@@ -101,16 +119,16 @@ impl MassChangeGuard {
         self.limits.each_ref().map(|limit| limit.start_times.clone())
     }
 
-    /// Returns the number of deletions and of overwrites that wait.
-    pub fn count_held_changes(&self) -> [usize; 2] {
-        self.held_keys.each_ref().map(HashSet::len)
+    /// Returns the number of deletions, of overwrites and of conflict copies that wait.
+    pub fn count_held_changes(&self) -> [usize; 3] {
+        [&self.held_keys[0], &self.held_keys[1], &self.held_copy_keys].map(HashSet::len)
     }
 
     /// Lets the held changes proceed, unless one is not among `answered_keys`, the changes at the time of the answer.
     pub fn confirm_changes(&mut self, answered_keys: &HashSet<Key>) {
-        if self.held_keys.iter().all(|keys| keys.is_subset(answered_keys)) {
+        if self.held_keys.iter().chain([&self.held_copy_keys]).all(|keys| keys.is_subset(answered_keys)) {
             let keys = self.take_held_keys();
-            self.confirmed_keys.extend(keys);
+            self.confirmed_keys.extend(keys.into_iter().chain(self.held_copy_keys.drain()));
         }
     }
 
@@ -118,6 +136,8 @@ impl MassChangeGuard {
     pub fn revert_changes(&mut self, tree: &mut Tree) {
         let is_deleted = |node: &Node| node.local.is_none() && node.record.is_some();
         let mut keys = self.take_held_keys();
+        // The pull of a stale edit fetches the drive's state, and keeps the edit as a copy.
+        self.confirmed_keys.extend(self.held_copy_keys.drain().filter(|key| tree.get_node(key).record.is_some()));
         keys.extend(tree.iterate_unsettled().filter(|(_, node)| is_deleted(node)).map(|(key, _)| key.clone()));
         keys.into_iter().for_each(|key| tree.apply_update(Update::Record(key, None)));
     }

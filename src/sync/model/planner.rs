@@ -67,6 +67,10 @@ pub struct Plan {
     pub deleted_keys: Vec<Key>,
     /// The files that this plan or a later one would overwrite on the drive.
     pub overwritten_keys: Vec<Key>,
+    /// The overwritten files that have also changed on the drive. The pull of each may make a conflict copy.
+    pub stale_keys: Vec<Key>,
+    /// The conflict copies that this plan or a later one would save.
+    pub copy_keys: Vec<Key>,
 }
 
 struct Planner<'a> {
@@ -112,6 +116,10 @@ pub fn plan_actions(tree: &Tree, schedule: &Schedule) -> Plan {
         }
     }
     for (key, node) in nodes {
+        // A restored file looks like the destination of a move until the history is read, which must not end a pause.
+        if node.match_kind(Kind::File)[..2] == [true; 2] && node.has_remote_change() && node.is_overwritten() {
+            planner.plan.stale_keys.push(key.clone());
+        }
         if !has_only_record(node) && iterate_ancestors(key).chain([key.as_str()]).any(|key| moved_keys.contains(key)) {
             continue;
         }
@@ -184,6 +192,10 @@ impl<'a> Planner<'a> {
 
     fn count_destructive_change(&mut self, key: &Key, node: &Node) {
         let [is_local_file, is_recorded_file, _] = node.match_kind(Kind::File);
+        if !is_recorded_file {
+            let is_new_copy = is_local_file && node.remote.is_none() && self.tree.get_conflict_keys().contains(key);
+            self.plan.copy_keys.extend(is_new_copy.then(|| key.clone()));
+        }
         if !is_recorded_file || node.has_remote_change() {
             return;
         }

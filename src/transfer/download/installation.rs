@@ -15,9 +15,9 @@ use meshdrive_platform::{
 
 use super::find_backup_path;
 use crate::base_versions::{BaseVersion, BaseVersionStore};
+use crate::copy_origin::CopyOrigin;
 use crate::copy_records::{CopyRecords, Modes};
 use crate::transfer::coalescer::{BatchLimits, Coalescer, copy_error, run_blocking};
-use crate::transfer::copy_origin::CopyOrigin;
 use crate::transfer::directory_syncs::SyncedDirectories;
 use crate::transfer::fetch::FetchedFile;
 use crate::transfer::sidecars::{SidecarPaths, add_suffix};

@@ -18,7 +18,7 @@ use meshdrive_drive::Services;
 use meshdrive_roster::testing::{create_test_genesis, create_test_spec, derive_grant_seed};
 use meshdrive_roster::{Genesis, RosterStore};
 use meshdrive_simenv::{FakeSigner, Simulation};
-use meshdrive_store::{ChunkStore, ChunkStoreOptions};
+use meshdrive_store::{PackStore, PackStoreOptions};
 use tokio::time::{Instant, sleep};
 
 use crate::UserPeer;
@@ -56,8 +56,8 @@ fn start_peer(simulation: &Simulation, peer: PeerId, directory: &Path) -> Arc<Se
     let environment = simulation.start_peer(peer);
     let roster =
         RosterStore::start(environment.clone(), &GENESIS, derive_grant_seed(peer)).expect("the genesis is valid");
-    let options = ChunkStoreOptions { cache_quota: 1 << 30, memory_cache_bytes: 1 << 20 };
-    let store = ChunkStore::open_synchronous(&directory.join(peer.to_string()), environment.database.clone(), options);
+    let options = PackStoreOptions { cache_quota: 1 << 30, memory_cache_bytes: 1 << 20 };
+    let store = PackStore::open_synchronous(&directory.join(peer.to_string()), environment.database.clone(), options);
     Arc::new(Services::start(environment, roster, store.expect("the temporary directory is writable"), |blocks| blocks))
 }
 

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use futures::TryStreamExt;
 use meshdrive_client::trees::{list_tree, walk_changes};
+use meshdrive_core::ids::PeerId;
 use meshdrive_core::interface::{
     ChangeFilter, DEFAULT_TIMEOUT, Drive, DriveError, DriveResult, FileId, FileKind, NamePattern, PageRequest,
     ReadOptions, TreeEntry, VersionInfo,
@@ -79,7 +80,11 @@ async fn query_drive(drive: &dyn Drive) -> DriveResult<Answers> {
 /// Checks the answers that one random peer gets.
 pub async fn check_catalogs(cluster: &Cluster) -> Result<(), String> {
     let peers = Vec::from_iter(cluster.find_newest_roster().iterate_peers().map(|peer| peer.id));
-    let peer = cluster.world.generate_choice(&peers);
+    check_peer_catalog(cluster, cluster.world.generate_choice(&peers)).await
+}
+
+/// Checks the answers that `peer` gets.
+pub async fn check_peer_catalog(cluster: &Cluster, peer: PeerId) -> Result<(), String> {
     let collects_records = cluster.plan.profile.collects_records;
     let compare_answers = async move |services: Arc<Services>| {
         let answers = query_drive(&services.services).await.map_err(|error| format!("a query fails: {error}"))?;

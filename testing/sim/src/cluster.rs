@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock, Weak};
 use std::time::Duration;
 
+use meshdrive_core::chunk_store::ChunkStore;
 use meshdrive_core::encryption::SecretKey;
 use meshdrive_core::environment::Environment;
 use meshdrive_core::ids::{KeyVersion, PeerId, PublicKey, Signature};
@@ -12,7 +13,7 @@ use meshdrive_core::signing::{Identity, Signer};
 use meshdrive_roster::testing::derive_grant_seed;
 use meshdrive_roster::{Genesis, RosterStore};
 use meshdrive_simenv::{DiskImage, FakeSigner, World};
-use meshdrive_store::{ChunkStore, ChunkStoreOptions};
+use meshdrive_store::{PackStore, PackStoreOptions};
 use parking_lot::Mutex;
 
 use crate::Services;
@@ -204,12 +205,12 @@ impl Cluster {
     }
 
     /// Opens the chunk store of `environment`.
-    fn open_store(&self, environment: &Environment) -> Arc<ChunkStore> {
+    fn open_store(&self, environment: &Environment) -> Arc<PackStore> {
         let [cache_quota, memory_cache_bytes] =
             [(); 2].map(|()| self.world.generate_choice(self.plan.topology.cache_sizes));
-        let options = ChunkStoreOptions { cache_quota, memory_cache_bytes: memory_cache_bytes as usize };
+        let options = PackStoreOptions { cache_quota, memory_cache_bytes: memory_cache_bytes as usize };
         let packs = Arc::new(self.get_packs(environment.peer_id));
-        let store = ChunkStore::open_simulated(packs, environment.database.clone(), options)
+        let store = PackStore::open_simulated(packs, environment.database.clone(), options)
             .expect("every crash leaves a valid store");
         let (maintained_store, clock) = (store.clone(), environment.clone());
         let interval = self.plan.pace.mul_f64(MAINTENANCE_INTERVAL).max(MIN_MAINTENANCE_PAUSE);

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use meshdrive_core::content::REPLICA_COUNT;
+use meshdrive_core::entry::Entry;
 use meshdrive_core::ids::{PeerId, SiteId};
 use meshdrive_core::interface::{Consistency, DEFAULT_TIMEOUT, DriveError, DriveResult, NewVolume, WriteOptions};
 use meshdrive_core::roster::{Role, Roster};
@@ -44,8 +45,12 @@ pub fn generate_plan(world: &World, profiles: &[&'static Profile]) -> Plan {
 /// Creates the volume `name` with its home at `site`, as `volume create` does.
 pub async fn create_home(services: &Services, name: &str, site: SiteId) -> DriveResult<()> {
     let home = Some(services.roster.get_roster().sites[usize::from(site.0)].name.clone());
-    services.membership.add_volume_row(&NewVolume { name: name.to_owned(), home }, DEFAULT_TIMEOUT).await?;
-    services.namespace.create_directory(&name.parse()?, WriteOptions::default()).await.map(drop)
+    services
+        .membership
+        .add_volume_row(&NewVolume { name: name.to_owned(), home, ..NewVolume::default() }, DEFAULT_TIMEOUT)
+        .await?;
+    services.namespace.create_directory(&name.parse()?, WriteOptions::default()).await?;
+    services.namespace.prepare_home(name, DEFAULT_TIMEOUT).await
 }
 
 /// Creates a home at each of the first two sites.
@@ -90,7 +95,8 @@ pub async fn verify_outage(cluster: &Arc<Cluster>) -> CheckResult {
     let servers = list_site_servers(&roster, site);
     let has_holders = |writer: &PeerId| servers.iter().filter(|&server| server != writer).count() >= REPLICA_COUNT;
     let writers = Vec::from_iter(list_writers(&roster, &inside).into_iter().filter(has_holders));
-    let has_root_entry = !cluster.checker.lock_model().get_entries(volume.root).is_empty();
+    // A client without the row may have taken the name, which is then an ordinary one.
+    let has_root_entry = cluster.checker.lock_model().get_entries(volume.root).iter().any(Entry::is_volume_root);
     let Some(writer) = world.generate_sample(&writers, 1).pop().filter(|_| has_root_entry) else { return Ok(()) };
     tracing::info!(volume.name, %writer, "final outage");
     cluster.checker.add_count("final outages of a home", 1);

@@ -49,7 +49,7 @@ const PLACEMENT_SCHEDULE_INTERVAL: u64 = 64;
 const BATCH_SCHEDULE_INTERVAL: u64 = 64;
 /// One seed in this many selects a schedule with `homes`. It is prime, so that some of those also collect records.
 const HOME_SCHEDULE_INTERVAL: u64 = 37;
-/// Some home schedules still fail, so CI's seeds have none. See journal/home-content.md.
+/// Home schedules have a range of seeds and a check of their own.
 const FIRST_HOME_SEED: u64 = 1_000_000_000;
 /// One seed in this many selects one of [`RECORD_PROFILES`].
 const COLLECTION_SCHEDULE_INTERVAL: u64 = 24;

@@ -1,7 +1,9 @@
 //! Scripted schedules for races that random schedules meet too rarely.
 
+mod access;
 mod backups;
 mod batches;
+mod busy_file;
 mod catalogs;
 mod claimed_paths;
 mod cold_start;
@@ -13,6 +15,7 @@ mod eviction;
 mod expiry;
 mod fast_commits;
 mod fences;
+mod file_set_timeouts;
 mod homes;
 mod lease_endings;
 mod leases;
@@ -24,6 +27,8 @@ mod namespace;
 mod orphans;
 mod partial_moves;
 mod pins;
+mod quotas;
+mod repeated_restores;
 mod roster_lease;
 mod round_trips;
 mod save_to_read;

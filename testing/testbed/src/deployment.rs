@@ -5,13 +5,14 @@ use std::net::SocketAddr;
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
 
 use crate::client::Client;
-use crate::fleet::{Fleet, FleetSpec, LaunchOptions, Peer, PeerKind, PeerSpec};
+use crate::fleet::{ADMIN_MEMBER, Fleet, FleetSpec, LaunchOptions, Peer, PeerKind, PeerSpec};
 use crate::link_options::LinkOptions;
 use crate::wan::{Link, LinkClass, Profile, WanConfig};
 
@@ -25,6 +26,9 @@ const FIRST_SPARE_PORT: u16 = 31_000;
 /// The laptop that [`DeploymentOptions::has_slow_laptop`] adds. It is the only peer of a member of the same name.
 pub(crate) const SLOW_LAPTOP_NAME: &str = "slow-laptop";
 const SLOW_LAPTOP_UPLOAD_LIMIT: u64 = 400_000;
+
+/// The laptop that [`DeploymentOptions::has_admin_laptop`] adds.
+pub(crate) const ADMIN_LAPTOP_NAME: &str = "admin-laptop";
 
 /// The site of the servers that [`DeploymentOptions::has_procedure_spares`] reserves. It shares the first site's link.
 pub(crate) const NEW_SITE_NAME: &str = "new-site";
@@ -107,9 +111,9 @@ pub struct FleetOptions {
     /// A top-level line of the fleet file, such as chunk_size=4096. May be repeated.
     #[arg(long = "set", value_name = "KEY=VALUE")]
     pub settings: Vec<String>,
-    /// See [`PeerSpec::keeps_records`].
+    /// See [`PeerSpec::min_record_lifetime`].
     #[arg(skip)]
-    pub keeps_records: bool,
+    pub min_record_lifetime: Option<Duration>,
 }
 
 impl FleetOptions {
@@ -128,7 +132,7 @@ impl FleetOptions {
         for peer in &mut spec.peers {
             peer.upload_limit = self.upload_limit.map(|limit| limit.0);
             peer.cache_quota = self.cache_quota.map(|quota| quota.0);
-            peer.keeps_records = self.keeps_records;
+            peer.min_record_lifetime = self.min_record_lifetime;
         }
         for (laptop, index) in spec.peers[self.servers..].iter_mut().zip(1..).filter(|_| self.uneven_laptops) {
             laptop.upload_limit = laptop.upload_limit.map(|limit| limit * (7 + index * 3 % 7) / 10);
@@ -184,6 +188,10 @@ pub struct DeploymentOptions {
     #[arg(skip)]
     #[serde(skip)]
     pub has_slow_laptop: bool,
+    /// Whether a local fleet has one more laptop, of the admin.
+    #[arg(skip)]
+    #[serde(skip)]
+    pub has_admin_laptop: bool,
 }
 
 /// A peer as its clients see it.
@@ -291,8 +299,12 @@ impl DeploymentOptions {
     }
 
     fn provision_fleet(&self, directory: PathBuf) -> Result<Fleet> {
-        let laptops = self.fleet.laptops + usize::from(self.has_slow_laptop);
+        let laptops = self.fleet.laptops + usize::from(self.has_admin_laptop) + usize::from(self.has_slow_laptop);
         let mut spec = FleetOptions { laptops, ..self.fleet.clone() }.build_spec()?;
+        if self.has_admin_laptop {
+            let laptop = &mut spec.peers[self.fleet.servers + self.fleet.laptops];
+            (laptop.name, laptop.member) = (ADMIN_LAPTOP_NAME.to_owned(), ADMIN_MEMBER.to_owned());
+        }
         if let Some(laptop) = spec.peers.last_mut().filter(|_| self.has_slow_laptop) {
             (laptop.name, laptop.member) = (SLOW_LAPTOP_NAME.to_owned(), SLOW_LAPTOP_NAME.to_owned());
             laptop.upload_limit = Some(SLOW_LAPTOP_UPLOAD_LIMIT);

@@ -9,14 +9,15 @@ use std::ops::Bound;
 use std::path::Path;
 
 use anyhow::Result;
+use meshdrive_core::chunk_store::{ChunkStore, Retention};
 use meshdrive_core::content::TreeRoot;
 use meshdrive_core::environment::{Database, Table};
 use meshdrive_core::ids::ObjectId;
-use meshdrive_core::record::Record;
-use meshdrive_store::{ChunkStore, ChunkStoreOptions, Retention, SqliteDatabase};
+use meshdrive_core::record::SignedRecord;
+use meshdrive_store::{PackStore, PackStoreOptions, SqliteDatabase};
 use serde::{Deserialize, Serialize};
 
-/// The tables of heads and of earlier records. Each of their rows begins with a [`Record`].
+/// The tables of heads and of earlier records. Each of their rows begins with a [`SignedRecord`].
 const RECORD_TABLES: [Table; 2] = [Table(20), Table(33)];
 const DATABASE_CACHE_BYTES: usize = 16 << 20;
 
@@ -30,6 +31,8 @@ pub struct DiskContents {
     pub(crate) roots: BTreeMap<String, Option<Object>>,
     /// By etag, the ID of the peer whose client saved each version.
     pub(crate) writers: BTreeMap<String, u32>,
+    /// The etags of the versions whose record shares its writer's signature with others.
+    pub(crate) batched_versions: BTreeSet<String>,
     /// The objects that are retained as replicas and have the right hash.
     pub(crate) replicas: BTreeSet<String>,
     /// The objects that are indexed as replicas, but are missing or have another hash.
@@ -59,18 +62,19 @@ pub async fn inspect_disk(state_directory: &Path) -> Result<DiskContents> {
     for table in (0..=u8::MAX).map(Table) {
         let rows = database.scan(table, Bound::Unbounded, Bound::Unbounded, usize::MAX);
         for (_, value) in rows.iter().filter(|_| RECORD_TABLES.contains(&table)) {
-            let (record, _): (Record, _) = postcard::take_from_bytes(value)?;
+            let (record, _): (SignedRecord, _) = postcard::take_from_bytes(value)?;
             for entry in record.list_new_entries().into_iter().chain(&record.entry) {
                 let salt = u64::from_be_bytes(entry.manifest.salt[..8].try_into()?);
                 let root = entry.content.as_ref().map(|content| describe_root(content.root));
                 let etag = format!("\"{}-{salt:016x}\"", entry.version);
                 contents.writers.insert(etag.clone(), entry.author.0);
+                contents.batched_versions.extend(record.signature.has_proof().then(|| etag.clone()));
                 contents.roots.insert(etag, root);
             }
         }
     }
-    let options = ChunkStoreOptions { cache_quota: u64::MAX, memory_cache_bytes: 0 };
-    let store = ChunkStore::open_synchronous(&state_directory.join("chunks"), database, options)?;
+    let options = PackStoreOptions { cache_quota: u64::MAX, memory_cache_bytes: 0 };
+    let store = PackStore::open_synchronous(&state_directory.join("chunks"), database, options)?;
     for id in store.list_retained(Retention::Replica, None, usize::MAX) {
         let Some(object) = store.read_from_disk(id).await.filter(|object| ObjectId::compute(object) == id) else {
             contents.corrupt_replicas.insert(format_id(id));

@@ -16,7 +16,7 @@ use crate::client::{DirectoryEntry, Lease, Version};
 use crate::content::{Content, WriteId};
 
 /// Microseconds since the Unix epoch. Within a record they come from one monotonic clock.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Timestamp(pub u64);
 
 impl Timestamp {
@@ -80,6 +80,71 @@ pub enum Entry {
     ConflictCopy(ConflictCopy),
     /// By peer name, the location of each server.
     Servers(BTreeMap<String, Location>),
+    /// How long a superseded record lasts at least, if servers collect records during the run.
+    RecordLifetime(Duration),
+    /// The drive's `repair_delay`, if it has homes.
+    RepairDelay(Duration),
+    /// A time for which the site of a home was cut off, and no other fault was injected.
+    HomeOutage(HomeOutage),
+    /// The record's load is in one volume whose access changes. By peer name, the initial levels.
+    AccessWorkload(BTreeMap<String, AccessLevel>),
+    /// The run is meant to test this mechanism.
+    RequiredMechanism(Mechanism),
+    /// By peer name, the saves that `GET /v1/undone` lists at the end of the audit, if there are any.
+    UndoneSaves(BTreeMap<String, serde_json::Value>),
+}
+
+/// Work that peers do without a request for it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Mechanism {
+    /// Concurrent saves share a signature.
+    Batches,
+    /// Replicas move to another server.
+    Rebalancing,
+    /// Superseded records are deleted.
+    RecordCollection,
+}
+
+/// What a peer may do in a volume.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum AccessLevel {
+    /// Nothing.
+    None,
+    /// Read and list.
+    Read,
+    /// Also write and lease.
+    Write,
+}
+
+/// The admin's call that gives peers an [`AccessLevel`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+#[expect(missing_docs, reason = "the fields have the names of the API's parameters")]
+pub enum AccessChange {
+    /// Sets or deletes an entry of the volume's list.
+    Entry { principal: String },
+    /// Adds a member to a group that may write, or removes it.
+    GroupMember { group: String, member: String, is_member: bool },
+    /// Sets or clears the volume's read-only flag.
+    ReadOnly,
+}
+
+/// One phase of an outage of a home's uplink.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HomeOutage {
+    /// Taken after the site was cut off.
+    pub start: Timestamp,
+    /// Taken before it was restarted or reconnected.
+    pub end: Timestamp,
+    /// The volume's name.
+    pub home: String,
+    /// The names of the site's peers.
+    pub site_peers: Vec<String>,
+    /// The names of all other peers.
+    pub other_peers: Vec<String>,
+    /// Files of the home that were saved before the outage.
+    pub earlier_paths: Vec<String>,
 }
 
 /// Where a server runs.
@@ -118,7 +183,8 @@ impl ConflictCopy {
 }
 
 /// What the servers' disks held right after a peer reported no problems.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
 pub struct DiskCheck {
     /// Taken before the status was requested.
     pub start: Timestamp,
@@ -130,8 +196,13 @@ pub struct DiskCheck {
     /// version, or else the description of an object that fewer do.
     pub changes: BTreeMap<String, Option<String>>,
     /// By etag, the peer ID that the stored record of each version in `changes` names as its writer.
-    #[serde(default)]
     pub writers: BTreeMap<String, u32>,
+    /// Like `changes`, for objects that fewer than 2 sites retain.
+    pub site_changes: BTreeMap<String, Option<String>>,
+    /// The number of versions whose record shares its signature.
+    pub batched_record_count: usize,
+    /// The number of objects that have gained a holder and lost a running one since the first check that saw them.
+    pub moved_object_count: usize,
 }
 
 /// One response to `GET /v1/events`. A peer has at most one at a time.
@@ -215,6 +286,7 @@ pub enum Request {
     AddPin { directory: String },
     Lock { path: String, client_id: u32 },
     Unlock { path: String, lock_token: String },
+    SetAccess { id: WriteId, volume: String, change: AccessChange, peers: Vec<String>, level: AccessLevel },
 }
 
 /// Which version a read asks for.

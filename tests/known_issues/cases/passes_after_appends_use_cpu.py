@@ -36,8 +36,11 @@ def check_case(drive):
     laptop.run_cli("rm", "expiring")
     initial_usage = measure_cpu_usage(drive, "before", append_time)
     lines = [b"%99d\n" % index for index in range(0 if IS_CONTROL else 10_000)]
-    responses = map_concurrently(lambda line: laptop.send_request("POST", "/v1/files/log.csv", line), lines, 64)
-    require_true(all(response.is_success for response in responses), "an append failed")
+    # On a busy machine, 64 writers of one file can wait for longer than the default timeout.
+    target = "/v1/files/log.csv?timeout_ms=80000"
+    responses = map_concurrently(lambda line: laptop.send_request("POST", target, line), lines, 64)
+    failures = [(response.status, response.body) for response in responses if not response.is_success]
+    require_true(not failures, f"{len(failures)} appends failed: {failures[:3]}")
     usage = measure_cpu_usage(drive, "after", append_time + RETENTION_SECONDS)
     return usage < 1.5 * initial_usage, f"the busiest server used {initial_usage:.1%} of a core, and then {usage:.1%}"
 

@@ -11,7 +11,7 @@ use futures::future::try_join_all;
 use meshdrive_core::interface::{Drive, DriveError, DriveResult, FileKind, ReadOptions, VersionInfo};
 
 use super::{FIRST_INDEX_PART, MAIN_PART, PART_COUNT, PartName, RECORD_PART_COUNT};
-use crate::trees::stream_history;
+use crate::history::stream_history;
 
 /// The file that each part is, by its index.
 pub type ShapefileState = [Option<VersionInfo>; PART_COUNT];

@@ -16,7 +16,7 @@ use super::{
     Certainty, FILE_CODE, HEADER_BYTES, INDEX_RECORD_BYTES, MAIN_PART, PART_COUNT, PartName, RECORD_PART_COUNT,
     ShapefileHistory, ShapefileState, find_mismatch,
 };
-use crate::trees::build_expired_error;
+use crate::history::build_expired_error;
 
 /// The change of one part.
 pub struct PartRestore {

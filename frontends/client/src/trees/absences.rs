@@ -11,7 +11,7 @@ use meshdrive_core::interface::{Drive, DriveError, DriveResult, FileKind, ReadOp
 use meshdrive_core::path::DrivePath;
 
 use crate::trees::baseline::{hash_deletion, hash_identity};
-use crate::trees::restores::build_quorum_options;
+use crate::trees::walk::build_quorum_options;
 use crate::trees::{Baseline, TreeChange, TreePlan, list_tree, stream_history};
 
 const MAX_CONCURRENT_LOOKUPS: usize = 32;

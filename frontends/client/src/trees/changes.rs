@@ -2,7 +2,6 @@
 
 use std::cmp::Reverse;
 
-use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt, future};
 use meshdrive_core::interface::{
     ChangeCursor, ChangeFilter, Drive, DriveError, DriveResult, FileId, FileKind, MoveTracing, PageRequest,
@@ -10,27 +9,10 @@ use meshdrive_core::interface::{
 };
 use meshdrive_core::path::DrivePath;
 
+use crate::history::stream_history;
 use crate::trees::list_tree;
 
 const MAX_CONCURRENT_HISTORIES: usize = 128;
-/// A reader often needs only the first few versions of a history.
-const FIRST_PAGE_LENGTH: usize = 16;
-
-/// Streams every page of the history of `path`.
-pub fn stream_history(
-    drive: &dyn Drive,
-    path: DrivePath,
-    options: ReadOptions,
-) -> BoxStream<'_, DriveResult<VersionInfo>> {
-    let first_request = PageRequest { cursor: None, limit: options.newest_first.then_some(FIRST_PAGE_LENGTH) };
-    let pages = stream::try_unfold((path, Some(first_request)), move |(path, request)| async move {
-        let Some(request) = request else { return DriveResult::Ok(None) };
-        let page = drive.list_history(&path, request, options).await?;
-        let next_request = page.next_cursor.map(|cursor| PageRequest { cursor: Some(cursor), limit: None });
-        Ok(Some((stream::iter(page.versions).map(Ok), (path, next_request))))
-    });
-    pages.try_flatten().boxed()
-}
 
 /// Returns the newest `limit` versions below `root` that match `filter`, newest first. A move within `root` is one item.
 ///

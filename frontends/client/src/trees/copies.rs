@@ -17,9 +17,10 @@ use meshdrive_core::interface::{
 use meshdrive_core::path::DrivePath;
 use parking_lot::Mutex;
 
-use super::restores::{build_quorum_options, convert_version};
-use super::steps::get_version;
+use super::restores::convert_version;
+use super::walk::get_version;
 use super::{ListingError, TreeEntry, TreeListing, check_single_tree, group_by_unit, list_tree};
+use crate::trees::walk::build_quorum_options;
 use crate::{ignore_absence, retry_write};
 
 const MAX_CONCURRENT_WRITES: usize = 64;

@@ -6,6 +6,7 @@
 use std::collections::{HashMap, HashSet};
 
 use meshdrive_core::interface::{FileKind, MAX_FILE_SET_PARTS};
+use meshdrive_core::path::DrivePath;
 
 use crate::shapefile::{MAIN_PART, PartName};
 use crate::sqlite_files::Sidecar;
@@ -14,6 +15,11 @@ use crate::trees::{TreeAction, TreeChange};
 /// Returns whether `change` is that of a `.shp`, whose lease and etag stand for all parts.
 pub(super) fn is_main_part(change: &TreeChange) -> bool {
     change.kind == FileKind::File && PartName::parse(&change.path).is_some_and(|part| part.index == MAIN_PART)
+}
+
+/// Returns the folded path of the `.shp` or the database, if `path` has the name of a part or of a sidecar.
+pub(super) fn find_main_key(path: &DrivePath) -> Option<String> {
+    PartName::parse(path).map(|part| part.key).or_else(|| Sidecar::parse_path(path).map(|(path, _)| path.fold()))
 }
 
 /// Partitions `changes` into commits. A shapefile that changes gets its `.shp` from `unchanged_main_parts`.
@@ -32,9 +38,7 @@ pub(super) fn group_changes(
     let files = || changes.iter().enumerate().filter(is_part);
     let path_indexes: HashMap<_, _> = files().map(|(index, change)| (change.path.fold(), index)).collect();
     for (index, change) in files() {
-        let database_key = || Sidecar::parse_path(&change.path).map(|(path, _)| path.fold());
-        let main_key = PartName::parse(&change.path).map(|part| part.key).or_else(database_key);
-        if let Some(&main_index) = main_key.and_then(|key| path_indexes.get(&key)) {
+        if let Some(&main_index) = find_main_key(&change.path).and_then(|key| path_indexes.get(&key)) {
             groups.merge_groups(main_index, index);
         }
     }

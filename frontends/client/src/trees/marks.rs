@@ -8,7 +8,7 @@ use meshdrive_core::ids::DirectoryId;
 use meshdrive_core::interface::{Drive, DriveError, DriveResult, FileKind, TreeMark, VersionInfo};
 use meshdrive_core::path::DrivePath;
 
-use crate::trees::restores::build_quorum_options;
+use crate::trees::walk::build_quorum_options;
 use crate::trees::{TreeEntry, list_tree};
 
 const MAX_CONCURRENT_MARKS: usize = 256;

@@ -2,136 +2,25 @@
 //!
 //! Nothing is deleted before every restore has succeeded, since any entry may be a renamed one whose restore fails.
 
-use std::cmp::Reverse;
-use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 
 use futures::stream::{self, Stream, StreamExt};
-use meshdrive_core::ids::DirectoryId;
-use meshdrive_core::interface::{DirectoryEntry, Etag, FileKind};
 use meshdrive_core::path::DrivePath;
-use parking_lot::Mutex;
 use serde::Serialize;
 use utoipa::ToSchema;
 
-use crate::trees::baseline::{Baseline, compute_fingerprint, hash_deletion, hash_identity};
-use crate::trees::displacements::{Displacement, plan_displacements};
+use crate::trees::baseline::Baseline;
 use crate::trees::file_sets::group_changes;
+use crate::trees::planned_changes::{DirectoryIds, TreeAction, TreeChange, UnrestoredPaths, plan_displacements};
 use crate::trees::steps::TreeStep;
 
-/// What a change does to its path.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, ToSchema)]
-#[serde(rename_all = "lowercase")]
-pub enum TreeAction {
-    /// It saves the past version again.
-    Restore,
-    /// It deletes the entry.
-    Delete,
-}
-
-/// A phase runs only if the restores of all earlier ones have succeeded.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Phase {
-    Restore,
-    /// Restores the paths at or below which an entry of the other kind is.
-    RestoreBlocked,
-    Delete,
-}
-
-/// The steps of one stage of a phase run concurrently. A field is the depth of a directory.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Stage {
-    CreateDirectory(usize),
-    File,
-    RemoveDirectory(Reverse<usize>),
-}
-
-/// The paths that a plan has not restored yet.
-pub(super) type UnrestoredPaths = Mutex<BTreeSet<(Phase, DrivePath)>>;
-
-/// The ID of the directory at each folded path that a plan has listed or restored.
-pub(super) type DirectoryIds = Mutex<HashMap<String, DirectoryId>>;
-
-/// One write.
+/// An entry that a restore does not make as it was.
 #[derive(Clone, Serialize, ToSchema)]
-pub struct TreeChange {
-    /// The path from the drive's root.
+pub struct KeptEntry {
+    /// Its path after the restore.
     pub path: DrivePath,
-    /// What happens to it.
-    pub action: TreeAction,
-    /// What is restored or deleted.
-    pub kind: FileKind,
-    #[serde(skip)]
-    pub(super) past: Option<Box<DirectoryEntry>>,
-    /// The version that the plan saw. The write is refused if there is a later one.
-    #[serde(skip)]
-    pub(super) base_etag: Option<Etag>,
-    /// The `content_id` of the file that a restore overwrites.
-    #[serde(skip)]
-    pub(super) replaced_content_id: Option<String>,
-    /// The fingerprint of the entry that is replaced or deleted.
-    #[serde(skip)]
-    pub(super) fingerprint: Option<String>,
-    /// The fingerprint of the tombstone that a deletion adds.
-    #[serde(skip)]
-    pub(super) deletion_fingerprint: Option<String>,
-    /// Whether it restores a path that has no entry of its kind.
-    #[serde(skip)]
-    pub(super) is_creation: bool,
-    /// The rename that frees `path`, or a path above it, for an entry of the other kind.
-    #[serde(skip)]
-    pub(super) displacement: Option<Arc<Displacement>>,
-}
-
-impl TreeChange {
-    pub(super) fn build_restore(path: DrivePath, past: DirectoryEntry, current: Option<&DirectoryEntry>) -> Self {
-        Self {
-            path,
-            action: TreeAction::Restore,
-            kind: past.kind,
-            past: Some(Box::new(past)),
-            base_etag: current.and_then(|current| current.etag),
-            replaced_content_id: current.and_then(|current| current.content_id.clone()),
-            fingerprint: current.and_then(compute_fingerprint),
-            deletion_fingerprint: None,
-            is_creation: current.is_none(),
-            displacement: None,
-        }
-    }
-
-    pub(super) fn build_deletion(path: DrivePath, current: DirectoryEntry) -> Self {
-        Self {
-            path,
-            action: TreeAction::Delete,
-            kind: current.kind,
-            past: None,
-            fingerprint: compute_fingerprint(&current),
-            deletion_fingerprint: current.version.map(|version| hash_deletion(current.file_id, Some(version + 1))),
-            base_etag: current.etag,
-            replaced_content_id: None,
-            is_creation: false,
-            displacement: None,
-        }
-    }
-
-    fn compute_fingerprint(&self) -> String {
-        hash_identity(&format!("{:?} {}", self.action, self.path.fold()))
-    }
-
-    pub(super) fn get_order(&self) -> (Phase, Stage) {
-        let phase = match self.action {
-            TreeAction::Restore if self.displacement.is_some() => Phase::RestoreBlocked,
-            TreeAction::Restore => Phase::Restore,
-            TreeAction::Delete => Phase::Delete,
-        };
-        let depth = self.path.iterate_names().count();
-        let stage = match (self.kind, self.action) {
-            (FileKind::File, _) => Stage::File,
-            (FileKind::Directory, TreeAction::Restore) => Stage::CreateDirectory(depth),
-            (FileKind::Directory, TreeAction::Delete) => Stage::RemoveDirectory(Reverse(depth)),
-        };
-        (phase, stage)
-    }
+    /// The cause, such as a colleague's later save.
+    pub reason: String,
 }
 
 /// The writes of a restore or deletion of a tree.
@@ -140,8 +29,11 @@ pub struct TreePlan {
     pub(super) steps: Vec<TreeStep>,
     /// Each restore is bound to its parent, so that it fails if that is moved away.
     pub(super) directory_ids: Arc<DirectoryIds>,
+    unrestored_paths: Arc<UnrestoredPaths>,
     /// The files that are already as they were.
     pub unchanged_count: u64,
+    /// The volumes that this peer cannot read, and then, sorted by path, what a restore of one member's changes leaves.
+    pub kept_entries: Vec<KeptEntry>,
 }
 
 impl TreePlan {
@@ -159,7 +51,17 @@ impl TreePlan {
         let mut steps =
             Vec::from_iter(groups.into_iter().map(|changes| TreeStep::new(changes, &unrestored_paths, &directory_ids)));
         steps.sort_by_cached_key(|step| step.order);
-        Self { steps, directory_ids, unchanged_count }
+        Self { steps, directory_ids, unrestored_paths, unchanged_count, kept_entries: Vec::new() }
+    }
+
+    /// Adds `changes` before all others.
+    pub(super) fn with_clearings(mut self, changes: Vec<TreeChange>) -> Self {
+        for change in changes {
+            let changes = vec![TreeChange { is_clearing: true, ..change }];
+            self.steps.push(TreeStep::new(changes, &self.unrestored_paths, &self.directory_ids));
+        }
+        self.steps.sort_by_cached_key(|step| step.order);
+        self
     }
 
     /// Returns the steps in their order.

@@ -4,16 +4,14 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, future, stream};
-use meshdrive_core::interface::{
-    Consistency, DirectoryEntry, Drive, DriveError, DriveResult, FileKind, ReadOptions, VersionInfo,
-};
+use meshdrive_core::interface::{DirectoryEntry, Drive, DriveError, DriveResult, FileKind, ReadOptions, VersionInfo};
 use meshdrive_core::path::{DrivePath, fold_name};
 
 use crate::shapefile::{MAIN_PART, PART_COUNT, PartName, RECORD_PART_COUNT};
 use crate::trees::comparison::{has_same_attributes, is_encrypted_again};
 use crate::trees::file_sets::is_main_part;
-use crate::trees::plans::DirectoryIds;
-use crate::trees::walk::visit_concurrently;
+use crate::trees::planned_changes::DirectoryIds;
+use crate::trees::walk::{build_quorum_options, visit_concurrently};
 use crate::trees::{Baseline, TreeChange, TreePlan, check_deletable, is_volume_root, list_tree};
 
 const MAX_CONCURRENT_COMPARISONS: usize = 32;
@@ -38,10 +36,6 @@ enum Finding {
     PossibleChange(TreeChange, Box<DirectoryEntry>),
     /// This current entry is saved again only together with another part.
     UnchangedFile(DrivePath, Box<DirectoryEntry>),
-}
-
-pub(super) fn build_quorum_options(timeout: Duration) -> ReadOptions {
-    ReadOptions { consistency: Consistency::Latest, timeout, ..ReadOptions::default() }
 }
 
 /// Plans the writes that make the file or tree at `root` as it was at `time_ns`. It must have existed then. A part of a

@@ -1,5 +1,7 @@
 //! Finds entries by name.
 
+use std::collections::BTreeSet;
+
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt, future};
 use meshdrive_core::interface::{Drive, DriveError, NameFilter, PageRequest, ReadOptions, SearchResult, TreeEntry};
@@ -17,18 +19,23 @@ pub async fn search_tree(drive: &dyn Drive, root: DrivePath, filter: NameFilter,
         Err(error) if allows_walk(&error) => return walk_names(drive, root, filter, options),
         Err(error) => return stream::iter([Err(ListingError { path: root.to_string(), error })]).boxed(),
     };
-    let later_pages = stream::try_unfold(first_page.next_cursor, move |cursor| {
+    let first_state = (first_page.next_cursor, BTreeSet::from_iter(first_page.omitted_volumes));
+    let later_pages = stream::try_unfold(Some(first_state), move |state| {
         let (root, filter) = (root.clone(), filter.clone());
         async move {
-            let Some(cursor) = cursor else { return Ok(None) };
+            let Some((cursor, mut omitted)) = state else { return Ok(None) };
+            let Some(cursor) = cursor else {
+                let omissions = Vec::from_iter(omitted.iter().map(|path| Err(describe_omission(path))));
+                return Ok(Some((stream::iter(omissions), None)));
+            };
             let page = drive.query_names(&root, filter, PageRequest { cursor: Some(cursor), limit: None }, options);
-            let SearchResult { entries, next_cursor, .. } =
+            let SearchResult { entries, next_cursor, omitted_volumes, .. } =
                 page.await.map_err(|error| ListingError { path: root.to_string(), error })?;
-            Ok(Some((stream::iter(entries).map(Ok), next_cursor)))
+            omitted.extend(omitted_volumes);
+            Ok(Some((stream::iter(Vec::from_iter(entries.into_iter().map(Ok))), Some((next_cursor, omitted)))))
         }
     });
-    let omissions = first_page.omitted_volumes.into_iter().map(|path| Err(describe_omission(&path)));
-    stream::iter(first_page.entries).map(Ok).chain(later_pages.try_flatten()).chain(stream::iter(omissions)).boxed()
+    stream::iter(first_page.entries).map(Ok).chain(later_pages.try_flatten()).boxed()
 }
 
 /// Returns the error for one of the `omitted_volumes` of a catalog's answer.

@@ -11,15 +11,12 @@ use meshdrive_core::path::DrivePath;
 
 use super::restores::convert_version;
 use super::walk::list_filtered_tree;
-use super::{ListingError, TreeEntry};
+use super::{ListingError, PathFilter, TreeEntry};
 
 /// If the tree still changes after this many listings, the writers' clocks differ, and each peer gets its own time.
 const LISTINGS_BEFORE_PEER_TIMES: usize = 4;
 const MAX_LISTING_COUNT: usize = 16;
 const MAX_CONCURRENT_LOOKUPS: usize = 32;
-
-/// Returns whether a path is left out of a listing, with all that is below it.
-pub type PathFilter<'a> = &'a (dyn Fn(&DrivePath) -> bool + Sync);
 
 /// The entries below one directory.
 pub struct TreeListing<'a> {

@@ -11,9 +11,10 @@ use meshdrive_core::interface::{
 };
 use meshdrive_core::path::DrivePath;
 
+use crate::history::build_expired_error;
 use crate::trees::baseline::hash_identity;
-use crate::trees::plans::{DirectoryIds, Phase, Stage, UnrestoredPaths};
-use crate::trees::restores::build_quorum_options;
+use crate::trees::planned_changes::{DirectoryIds, Phase, Stage, UnrestoredPaths};
+use crate::trees::walk::{build_quorum_options, get_version};
 use crate::trees::{TreeAction, TreeChange};
 
 /// The changes of one commit: a single write, or a file set.
@@ -33,7 +34,7 @@ impl TreeStep {
         unrestored_paths: &Arc<UnrestoredPaths>,
         directory_ids: &Arc<DirectoryIds>,
     ) -> Self {
-        let restores = changes.iter().filter(|change| change.action == TreeAction::Restore);
+        let restores = changes.iter().filter(|change| change.action != TreeAction::Delete);
         let order = restores.clone().map(TreeChange::get_order).max().unwrap_or_else(|| changes[0].get_order());
         unrestored_paths.lock().extend(restores.map(|change| (order.0, change.path.clone())));
         let expired_past =
@@ -106,7 +107,7 @@ impl TreeStep {
             }
             _ => drive.write_file_set(stream::iter(parts).map(Ok).boxed(), options).await?,
         };
-        let directories = saved.iter().filter(|info| !info.deleted);
+        let directories = saved.iter().filter(|info| !info.deleted && self.order.0 != Phase::Clear);
         let ids = directories.filter_map(|info| Some((info.path.fold(), info.directory_id.as_ref()?.parse().ok()?)));
         self.directory_ids.lock().extend(ids);
         self.record_success();
@@ -116,7 +117,7 @@ impl TreeStep {
     /// Returns the directory that the first change must be an entry of, if it is a restore. A write by path alone would
     /// create a directory again that a colleague has moved away.
     fn find_parent_id(&self) -> DriveResult<Option<DirectoryId>> {
-        let change = self.changes.first().filter(|change| change.action == TreeAction::Restore);
+        let change = self.changes.first().filter(|change| change.action != TreeAction::Delete && !change.is_clearing);
         let Some((parent, _)) = change.and_then(|change| change.path.split_last()) else { return Ok(None) };
         let parent_id = self.directory_ids.lock().get(&parent.fold()).copied();
         let is_unrestored = |phase| self.unrestored_paths.lock().contains(&(phase, parent.clone()));
@@ -142,7 +143,7 @@ impl TreeChange {
         let (mut path, mut base_etag, mut lease_epoch) = (self.path.clone(), self.base_etag, options.lease_epoch);
         let attributes = options.attributes.clone();
         match (&self.displacement, self.action) {
-            (None, _) => {}
+            (None, _) | (_, TreeAction::Move) => {}
             (Some(displacement), TreeAction::Restore) => displacement.free_path(drive, &path, options).await?,
             (Some(displacement), TreeAction::Delete) => {
                 if let Some(etag) = displacement.get_new_etag(&path) {
@@ -172,26 +173,21 @@ impl TreeChange {
             (None, FileKind::File) => drive.delete_file(path, options).await,
             (None, FileKind::Directory) => drive.remove_directory(path, options).await,
             (Some(past), FileKind::File) => drive.copy_version(path, past.file_id.0, get_version(past)?, options).await,
-            (Some(past), FileKind::Directory) => restore_directory(drive, path, past, options).await,
+            (Some(past), FileKind::Directory) => match &self.directory_move {
+                Some(directory_move) => directory_move.apply_to(drive, path, past, options).await,
+                None => {
+                    restore_directory(drive, [self.creation_path.as_ref().unwrap_or(path), path], past, options).await
+                }
+            },
         }
     }
-}
-
-/// Returns the refusal to restore `version` of `path`, whose description says that it has expired.
-pub fn build_expired_error(path: &DrivePath, version: u64) -> DriveError {
-    let detail = format!("version {version} of {path} is past the retention period, or an admin has purged it");
-    DriveError::NotFound { detail, version: None }
-}
-
-pub(super) fn get_version(past: &DirectoryEntry) -> DriveResult<u64> {
-    past.version.ok_or_else(|| DriveError::Unavailable("the version to restore cannot be fetched".to_owned()))
 }
 
 /// Creates the directory, or changes the one with `options.base_etag`. Each write is based on the result of the one
 /// before, so only the creation takes the idempotency key.
 async fn restore_directory(
     drive: &dyn Drive,
-    path: &DrivePath,
+    [creation_path, path]: [&DrivePath; 2],
     past: &DirectoryEntry,
     options: WriteOptions,
 ) -> DriveResult<VersionInfo> {
@@ -200,11 +196,11 @@ async fn restore_directory(
     let options = WriteOptions { attributes, parent_id, timeout, ..WriteOptions::default() };
     let mut info = match base_etag {
         Some(_) => drive.get_info(path, build_quorum_options(timeout)).await?,
-        None => drive.create_directory(path, WriteOptions { idempotency_key, ..options.clone() }).await?,
+        None => drive.create_directory(creation_path, WriteOptions { idempotency_key, ..options.clone() }).await?,
     };
     let mut etag = base_etag.unwrap_or(info.etag);
     if info.mode != past.mode {
-        info = drive.set_attributes(path, WriteOptions { base_etag: Some(etag), ..options.clone() }).await?;
+        info = drive.set_attributes(creation_path, WriteOptions { base_etag: Some(etag), ..options.clone() }).await?;
         etag = info.etag;
     }
     if info.path.iterate_names().next_back() != Some(&past.name) {

@@ -14,8 +14,8 @@ use meshdrive_core::interface::{
 use meshdrive_core::path::DrivePath;
 
 use crate::retry_write;
-use crate::trees::restores::{build_quorum_options, convert_version};
-use crate::trees::walk::visit_concurrently;
+use crate::trees::restores::convert_version;
+use crate::trees::walk::{build_quorum_options, visit_concurrently};
 use crate::trees::{Baseline, TreeChange, TreeEntry, TreeMarks, TreePlan, list_tree, plan_restore, stream_history};
 
 const MAX_CONCURRENT_HISTORIES: usize = 32;

@@ -1,13 +1,15 @@
 //! Lists the directories of a tree, several at once.
 
 use std::collections::HashMap;
+use std::time::Duration;
 
 use futures::stream::{self, FuturesUnordered};
 use futures::{Stream, StreamExt};
-use meshdrive_core::interface::{Drive, DriveError, DriveResult, FileKind, ReadOptions, TreeEntry, VersionInfo};
+use meshdrive_core::interface::{
+    Consistency, DirectoryEntry, Drive, DriveError, DriveResult, FileKind, ReadOptions, TreeEntry, VersionInfo,
+};
 use meshdrive_core::path::DrivePath;
 
-use super::PathFilter;
 use crate::pager::list_all_entries;
 
 /// A listing may take a round trip to a quorum.
@@ -120,4 +122,15 @@ pub(super) fn list_filtered_tree<'a>(
     let mut listed_paths = std::collections::HashSet::new();
     let is_new = move |(path, _): &(DrivePath, bool)| !options.deleted || listed_paths.insert(path.fold());
     visit_concurrently((root, false), list_directory, is_new).boxed()
+}
+
+/// Returns whether a path is left out of a listing, with all that is below it.
+pub type PathFilter<'a> = &'a (dyn Fn(&DrivePath) -> bool + Sync);
+
+pub(super) fn build_quorum_options(timeout: Duration) -> ReadOptions {
+    ReadOptions { consistency: Consistency::Latest, timeout, ..ReadOptions::default() }
+}
+
+pub(super) fn get_version(past: &DirectoryEntry) -> DriveResult<u64> {
+    past.version.ok_or_else(|| DriveError::Unavailable("the version to restore cannot be fetched".to_owned()))
 }

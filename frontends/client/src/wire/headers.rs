@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use meshdrive_core::conflicts::Conflict;
+use meshdrive_core::entry::{ExtendedAttributes, MAX_EXTENDED_ATTRIBUTE_BYTES};
 use meshdrive_core::ids::DirectoryId;
 use meshdrive_core::interface::{Attributes, BaseKind, DriveError, DriveResult, Etag, WriteOptions};
 use reqwest::header::{HeaderMap, HeaderName, HeaderValue, IF_MATCH};
@@ -24,6 +25,7 @@ const MODE_HEADER: HeaderName = HeaderName::from_static("meshdrive-mode");
 const SYMLINK_HEADER: HeaderName = HeaderName::from_static("meshdrive-symlink");
 const BASE_HEADER: HeaderName = HeaderName::from_static("meshdrive-base");
 const CONFLICT_HEADER: HeaderName = HeaderName::from_static("meshdrive-conflict");
+const EXTENDED_ATTRIBUTES_HEADER: HeaderName = HeaderName::from_static("meshdrive-extended-attributes");
 const IDEMPOTENCY_KEY_HEADER: HeaderName = HeaderName::from_static("idempotency-key");
 
 /// The permission bits with set-user-ID, set-group-ID and sticky.
@@ -63,6 +65,9 @@ pub struct WriteHeaders {
     /// Marks the file as a conflict copy: a `Conflict` as JSON.
     #[param(rename = "Meshdrive-Conflict", value_type = Option<String>, nullable = false)]
     pub conflict: Option<Box<Conflict>>,
+    /// Replaces all extended attributes: an `ExtendedAttributes` as JSON.
+    #[param(rename = "Meshdrive-Extended-Attributes", value_type = Option<String>, nullable = false)]
+    pub extended_attributes: Option<ExtendedAttributes>,
 }
 
 impl WriteHeaders {
@@ -87,6 +92,14 @@ impl WriteHeaders {
             conflict: parse_header(headers, &CONFLICT_HEADER, "JSON with original_name and member", |text| {
                 serde_json::from_str(text).ok()
             })?,
+            extended_attributes: parse_header(
+                headers,
+                &EXTENDED_ATTRIBUTES_HEADER,
+                &format!(
+                    "a JSON object of hexadecimal values, with at most {MAX_EXTENDED_ATTRIBUTE_BYTES} bytes of names and values"
+                ),
+                |text| serde_json::from_str(text).ok(),
+            )?,
         })
     }
 
@@ -102,11 +115,8 @@ impl WriteHeaders {
             (MODE_HEADER, self.mode.map(|mode| format!("{mode:o}"))),
             (SYMLINK_HEADER, self.symlink.map(|symlink| symlink.to_string())),
             (BASE_HEADER, self.base.map(|base| base.get_name().to_owned())),
-            // JSON escapes every other character that a header cannot have.
-            (
-                CONFLICT_HEADER,
-                self.conflict.map(|conflict| serde_json::json!(conflict).to_string().replace('\x7f', "\\u007f")),
-            ),
+            (CONFLICT_HEADER, self.conflict.map(format_json_header)),
+            (EXTENDED_ATTRIBUTES_HEADER, self.extended_attributes.map(format_json_header)),
         ];
         let mut headers = HeaderMap::new();
         for (name, text) in values {
@@ -131,8 +141,10 @@ impl WriteHeaders {
             symlink,
             base,
             conflict,
+            extended_attributes,
         } = self;
-        let attributes = Attributes { modified_ns, mode, symlink, base, conflict, ..Attributes::default() };
+        let attributes =
+            Attributes { modified_ns, mode, symlink, base, conflict, extended_attributes, ..Attributes::default() };
         let releases_lease = releases_lease.unwrap_or(false);
         WriteOptions {
             base_etag,
@@ -152,7 +164,7 @@ impl From<WriteOptions> for WriteHeaders {
     fn from(options: WriteOptions) -> Self {
         let WriteOptions { base_etag, lease_epoch, releases_lease, parent_id, idempotency_key, attributes, .. } =
             options;
-        let Attributes { modified_ns, mode, symlink, base, conflict, .. } = attributes;
+        let Attributes { modified_ns, mode, symlink, base, conflict, extended_attributes, .. } = attributes;
         let releases_lease = releases_lease.then_some(true);
         Self {
             base_etag,
@@ -165,8 +177,14 @@ impl From<WriteOptions> for WriteHeaders {
             symlink,
             base,
             conflict,
+            extended_attributes,
         }
     }
+}
+
+/// JSON escapes every character that a header cannot have, except DEL.
+fn format_json_header(value: impl serde::Serialize) -> String {
+    serde_json::json!(value).to_string().replace('\x7f', "\\u007f")
 }
 
 /// Restores the quotes that a shell removes. `*` is refused, since it would overwrite a version that was never seen.
@@ -214,6 +232,7 @@ mod tests {
                 member: "ana".into(),
                 other_member: None,
             })),
+            extended_attributes: ExtendedAttributes::default().with_value("é\n\x7f", Some(vec![0, 255].into())).ok(),
         };
         assert_eq!(WriteHeaders::decode(&headers.clone().encode().unwrap()), Ok(headers));
     }

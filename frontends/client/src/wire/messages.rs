@@ -264,6 +264,31 @@ pub struct VolumeList {
     pub volumes: Vec<meshdrive_core::interface::VolumeInfo>,
 }
 
+/// What a member or a group may do in a volume.
+#[derive(Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct AccessGrant {
+    /// It replaces the level that the entry had.
+    pub level: meshdrive_core::access::AccessLevel,
+}
+
+/// The groups.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct GroupList {
+    /// In the order of their creation.
+    pub groups: Vec<meshdrive_core::interface::GroupInfo>,
+}
+
+/// A change of the end of a membership.
+#[derive(Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ExpiryChange {
+    /// In nanoseconds since 1970, or null for a membership that does not end.
+    #[serde(deserialize_with = "Option::deserialize")]
+    #[schema(required)]
+    pub expires_ns: Option<i64>,
+}
+
 /// The version to purge.
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]

@@ -75,6 +75,7 @@ fn classify_error(error: &DriveError) -> (StatusCode, &'static str) {
         DriveError::Unavailable(_) => (StatusCode::SERVICE_UNAVAILABLE, "unavailable"),
         DriveError::CatchingUp(_) => (StatusCode::SERVICE_UNAVAILABLE, "catching_up"),
         DriveError::NoSpace(_) => (StatusCode::INSUFFICIENT_STORAGE, "no_space"),
+        DriveError::QuotaExceeded(_) => (StatusCode::INSUFFICIENT_STORAGE, "quota_exceeded"),
         DriveError::OutcomeUnknown => (StatusCode::GATEWAY_TIMEOUT, "outcome_unknown"),
     }
 }
@@ -129,6 +130,7 @@ impl ProblemDetails {
             "unavailable" => DriveError::Unavailable(self.detail),
             "catching_up" => DriveError::CatchingUp(self.detail),
             "no_space" => DriveError::NoSpace(self.detail),
+            "quota_exceeded" => DriveError::QuotaExceeded(self.detail),
             "outcome_unknown" => DriveError::OutcomeUnknown,
             _ => return None,
         })
@@ -165,6 +167,7 @@ mod tests {
             Unavailable,
             CatchingUp,
             NoSpace,
+            QuotaExceeded,
         ];
         for error in structured_errors.into_iter().chain(text_errors.map(|variant| variant("detail".into()))) {
             let json = serde_json::to_string(&ProblemDetails::from(error.clone())).unwrap();

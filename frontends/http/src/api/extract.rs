@@ -179,10 +179,10 @@ impl<S: Sync> FromRequestParts<S> for EntryPath {
     }
 }
 
-/// Extracts the `{name}` of a member or peer.
-pub struct Name(pub String);
+/// Extracts the `{name}` of a member, peer or volume, or a tuple of the route's names.
+pub struct Name<T = String>(pub T);
 
-impl<S: Send + Sync> FromRequestParts<S> for Name {
+impl<T: DeserializeOwned + Send, S: Send + Sync> FromRequestParts<S> for Name<T> {
     type Rejection = ApiError;
 
     async fn from_request_parts(head: &mut Parts, state: &S) -> ApiResult<Self> {

@@ -29,9 +29,10 @@ const FILE_ROUTES: [&str; 22] = [
     "/v1/version-status",
 ];
 /// Only `GET` and `HEAD` are permitted. The page, the command line and a monitor need them.
-const STATUS_ROUTES: [&str; 11] = [
+const STATUS_ROUTES: [&str; 13] = [
     "/metrics",
     "/v1/drive",
+    "/v1/groups",
     "/v1/members",
     "/v1/openapi.json",
     "/v1/peers",
@@ -41,6 +42,7 @@ const STATUS_ROUTES: [&str; 11] = [
     "/v1/status",
     "/v1/syncs",
     "/v1/undone",
+    "/v1/volumes",
 ];
 
 /// Returns whether the holder of the files token may send `method` to `uri`.

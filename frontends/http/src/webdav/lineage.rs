@@ -12,8 +12,8 @@ use meshdrive_core::path::DrivePath;
 
 use crate::webdav::WebDav;
 use crate::webdav::base_store::ClientBases;
-use crate::webdav::conditions::Resource;
 use crate::webdav::request::DavRequest;
+use crate::webdav::resource::Resource;
 
 /// A rename is found if the file has had fewer versions since the client read it.
 const MAX_TRACED_VERSIONS: usize = 1000;

@@ -15,6 +15,7 @@ mod methods;
 mod path_table;
 mod properties;
 mod rclone;
+mod resource;
 
 mod request;
 mod saving;

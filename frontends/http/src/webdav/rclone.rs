@@ -19,8 +19,8 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::webdav::WebDav;
-use crate::webdav::conditions::Resource;
 use crate::webdav::request::DavRequest;
+use crate::webdav::resource::Resource;
 
 /// At least this many views are kept, and at most twice as many.
 const GENERATION_LENGTH: usize = 1 << 16;

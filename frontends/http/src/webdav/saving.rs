@@ -10,8 +10,8 @@ use meshdrive_core::path::DrivePath;
 
 use crate::webdav::WebDav;
 use crate::webdav::base_store::{ClientBases, LastSave, PendingSave};
-use crate::webdav::conditions::Resource;
 use crate::webdav::request::DavRequest;
+use crate::webdav::resource::Resource;
 
 const SECOND_NS: i64 = 1_000_000_000;
 /// For this long after bases were lost, a client may still be editing a version that it read before.

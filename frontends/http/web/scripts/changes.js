@@ -6,8 +6,9 @@ import { buildUrl, callApi } from "#scripts/api.js";
 import { createElement, getElement, renderList, setText } from "#scripts/dom.js";
 import { formatCount, formatInputTime, formatTime } from "#scripts/format.js";
 import { describeChange, openHistory } from "#scripts/history.js";
-import { members } from "#scripts/identity.js";
+import { canWrite, members } from "#scripts/identity.js";
 import { connectButton, createButton } from "#scripts/messages.js";
+import { restoreMemberChanges } from "#scripts/operations.js";
 import { changeRoute, getRoute, renderBreadcrumbs, requestRefresh } from "#scripts/routes.js";
 
 const ROWS_PER_STEP = 10_000;
@@ -25,6 +26,9 @@ export async function refreshChanges(route, signal) {
   renderList("member-names", members, ({ name }) => new Option(name));
   getElement("change-member", HTMLInputElement).value = member;
   getElement("change-since", HTMLInputElement).value = formatInputTime(since);
+  setText("undo-changes", `Undo the changes of ${member}`);
+  const undoChanges = () => restoreMemberChanges(path, member, since.toISOString());
+  connectButton(getElement("undo-changes"), undoChanges).hidden = !member || !canWrite();
   renderList("change-rows", [], renderChange);
   setText("change-count", "Loading…");
   /** @type {VersionInfo[]} */

@@ -13,6 +13,19 @@ export function formatSize(byteCount) {
 }
 
 /**
+ * Parses a size with a unit, such as "2TB" or "1.5 GiB".
+ *
+ * @param {string} text
+ */
+export function parseSize(text) {
+  const [, number, prefix = "", binaryMarker] = /^(\d+(?:\.\d+)?)\s*([kmgtp])(i?)b$/i.exec(text.trim()) ?? [];
+  if (!number) {
+    throw new Error(`"${text}" is not a size such as "500 GB" or "2 TiB".`);
+  }
+  return Math.round(Number(number) * (binaryMarker ? 1024 : 1000) ** ("kmgtp".indexOf(prefix.toLowerCase()) + 1));
+}
+
+/**
  * @param {number} nanoseconds Since 1970.
  * @returns {string}
  */

@@ -4,14 +4,17 @@
 import { callApi } from "#scripts/api.js";
 import { createElement, filterItems, getElement, renderList } from "#scripts/dom.js";
 import { compareNames } from "#scripts/format.js";
+import { renderMassChanges } from "#scripts/mass-changes.js";
 import { renderVolumes } from "#scripts/volumes.js";
 
 /** A fleet has thousands of peers. Those that need attention sort first, and the filter reaches the others. */
 const MAX_RENDERED_PEERS = 100;
-/** In the order of the table. A laptop has no state, since no one tracks whether it is online. */
+/** In the order of the table. A laptop's state is its pending work, since no one tracks whether it is online. */
 const STATE_CLASSES = new Map([
   ["unreachable", "bad"],
   ["draining", "warning"],
+  ["sync paused", "warning"],
+  ["unsaved work", "warning"],
   ["live", "good"],
   ["", ""],
 ]);
@@ -26,6 +29,7 @@ let peers = [];
 export async function refreshHealth(status, signal) {
   const { problems, sites } = status;
   renderVolumes(status);
+  renderMassChanges(status);
   renderList("problems", problems, ({ detail, remedy }) =>
     createElement("p", "notice warning", createElement("strong", "", detail), createElement("br", ""), remedy),
   );
@@ -62,9 +66,9 @@ function renderSite({ name, link, server_count, live_server_count, laptop_count 
  * @param {PeerInfo} peer
  * @returns {string}
  */
-function describeState({ kind, live, draining }) {
+function describeState({ kind, live, draining, pending_work }) {
   if (kind === "laptop") {
-    return "";
+    return pending_work?.paused_count ? "sync paused" : pending_work?.unsaved_count ? "unsaved work" : "";
   }
   return !live ? "unreachable" : draining ? "draining" : "live";
 }

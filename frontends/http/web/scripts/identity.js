@@ -1,4 +1,4 @@
-/** The peer's status and its member's role, which the header shows. */
+/** The peer's status and its role, which the header shows. */
 
 /** @import { MemberList, Status } from "#schemas" */
 import { callApi } from "#scripts/api.js";
@@ -11,13 +11,11 @@ const STATUS_TIMEOUT_MS = 20_000;
 export let status = null;
 /** @type {MemberList["members"]} */
 export let members = [];
-/** @type {string | undefined} */
-let role;
 /** @type {"full" | "files" | undefined} What the token permits. */
 let access;
 
 export function isAdmin() {
-  return role === "admin" && hasFullAccess();
+  return status?.role === "admin" && hasFullAccess();
 }
 
 export function hasFullAccess() {
@@ -25,7 +23,7 @@ export function hasFullAccess() {
 }
 
 export function canWrite() {
-  return role === "writer" || role === "admin";
+  return status?.role === "writer" || status?.role === "admin";
 }
 
 /** @param {AbortSignal} [signal] */
@@ -37,8 +35,7 @@ export async function refreshIdentity(signal) {
   }
   access = await callApi("GET", "/web/access", { signal });
   status = newStatus;
-  const { drive, member, peer, site, ready, problems, volumes = [] } = status;
-  role = members.find(({ name }) => name === member)?.role;
+  const { drive, member, peer, site, ready, problems, mass_changes = [], volumes = [] } = status;
   document.title = `${drive} – meshdrive`;
   setText("identity", `${drive}: ${member} on ${peer} at ${site}${canWrite() ? "" : " (read only)"}`);
   const homePaths = volumes.filter((volume) => volume.site && volume.available).map((volume) => volume.path);
@@ -46,7 +43,7 @@ export async function refreshIdentity(signal) {
     ? homePaths.length > 0
       ? ["warning", `Ready only in ${homePaths.length > 2 ? `${homePaths.length} volumes` : homePaths.join(" and ")}`]
       : ["bad", "Not ready"]
-    : problems.length > 0
+    : problems.length + mass_changes.length > 0
       ? ["warning", "Needs attention"]
       : ["good", "Ready"];
   Object.assign(getElement("readiness"), { className: `badge ${className}`, textContent, hidden: false });

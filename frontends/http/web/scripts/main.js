@@ -1,5 +1,6 @@
 /** Signing in, choosing the view from the URL fragment, and refreshing it. */
 
+import { initializeAccess, refreshAccess } from "#scripts/access.js";
 import { getToken, hasCode, setToken } from "#scripts/api.js";
 import { initializeChanges, refreshChanges } from "#scripts/changes.js";
 import { refreshConflicts } from "#scripts/conflicts.js";
@@ -9,6 +10,7 @@ import { describeError } from "#scripts/format.js";
 import { initializeHealth, refreshHealth } from "#scripts/health.js";
 import { refreshHistory } from "#scripts/history.js";
 import { refreshIdentity, status } from "#scripts/identity.js";
+import { initializeInvitations, refreshInvitations } from "#scripts/invitations.js";
 import { initializeMembers, renderMembers } from "#scripts/members.js";
 import { initializeMessages } from "#scripts/messages.js";
 import { refreshOfflineState } from "#scripts/offline.js";
@@ -21,7 +23,7 @@ const REFRESH_INTERVAL_MS = 2000;
 /** A search walks a whole tree. The pause after a slow refresh is this many times as long, which bounds the peer's load. */
 const PAUSE_FACTOR = 5;
 const MAX_PAUSE_MS = 60_000;
-const VIEWS = ["files", "changes", "conflicts", "members", "health"];
+const VIEWS = ["files", "changes", "conflicts", "members", "access", "health"];
 
 /**
  * The error of the last refresh of each part of the page.
@@ -84,6 +86,9 @@ async function refreshView(signal, isPeriodic) {
     await refreshConflicts(route, signal);
   } else if (route.view === "members") {
     renderMembers();
+    await refreshInvitations(signal, isPeriodic);
+  } else if (route.view === "access") {
+    await refreshAccess(signal, isPeriodic);
   } else if (route.view === "health") {
     await refreshHealth(status, signal);
   }
@@ -142,6 +147,8 @@ initializeMessages();
 initializeFiles();
 initializeChanges();
 initializeMembers();
+initializeInvitations();
+initializeAccess();
 initializeHealth();
 initializeSources();
 initializeUploads();

@@ -1,19 +1,18 @@
-/** The view of members, with an admin's invitations, changes of role and removals. */
+/** The view of members, with an admin's changes of role and expiry, and removals. */
 
-/** @import { Invitation, MemberInfo, RemovalRequest } from "#schemas" */
+/** @import { MemberInfo, RemovalRequest } from "#schemas" */
 import { callApi, hasCode } from "#scripts/api.js";
-import { createElement, filterItems, getElement, renderList, setText } from "#scripts/dom.js";
-import { compareNames, describeError } from "#scripts/format.js";
+import { createBadge, createElement, filterItems, getElement, renderList } from "#scripts/dom.js";
+import { compareNames, describeError, formatTime } from "#scripts/format.js";
 import { isAdmin, members, refreshIdentity } from "#scripts/identity.js";
-import { askQuestion, createButton, reportErrors, showMessage } from "#scripts/messages.js";
+import { askQuestion, createLabelledButton, reportErrors, showMessage } from "#scripts/messages.js";
 import { validateName } from "#scripts/paths.js";
-import { createLink } from "#scripts/routes.js";
+import { createLink, requestRefresh } from "#scripts/routes.js";
 
 const ROLES = ["reader", "writer", "admin"];
-const TICKET_LIFETIME_HOURS = 24;
+const MAX_EXPIRY_DAYS = 3650;
 
 export function renderMembers() {
-  getElement("invitation").hidden = !isAdmin();
   const matches = filterItems(members, "member-filter", ({ name, role, peers }) => [name, role, ...peers].join(" "));
   const rows = matches
     .sort((left, right) => compareNames(left.name, right.name))
@@ -22,14 +21,16 @@ export function renderMembers() {
 }
 
 /** @param {MemberInfo & {isEditable: boolean}} member */
-function renderMember({ name, role, peers, isEditable }) {
+function renderMember({ name, role, peers, guest, expires_ns, isEditable }) {
   /** @type {(label: string, ariaLabel: string, request: Partial<RemovalRequest>) => HTMLElement | string} */
   const createRemovalButton = (label, ariaLabel, request) =>
-    isEditable
-      ? Object.assign(
-          createButton(label, () => removeAccess(ariaLabel, request)),
-          { ariaLabel, title: ariaLabel },
-        )
+    isEditable ? createLabelledButton(label, ariaLabel, () => removeAccess(ariaLabel, request)) : "";
+  const badges = [guest && "guest", expires_ns && `until ${formatTime(expires_ns)}`].flatMap((text) =>
+    text ? [" ", createBadge("warning", text)] : [],
+  );
+  const expiryButton =
+    isEditable && role !== "admin"
+      ? createLabelledButton("Expiry", `Set the expiry of ${name}`, () => changeExpiry(name))
       : "";
   const peerBadges = peers.map((peer) =>
     createElement("span", "badge muted", peer, createRemovalButton("×", `Remove peer ${peer}`, { peers: [peer] })),
@@ -37,10 +38,15 @@ function renderMember({ name, role, peers, isEditable }) {
   return createElement(
     "tr",
     "",
-    createElement("td", "name", createLink(name, { view: "changes", member: name })),
+    createElement("td", "name", createLink(name, { view: "changes", member: name }), ...badges),
     createElement("td", "", isEditable ? createRoleSelector(name, role) : role),
     createElement("td", "name", ...peerBadges),
-    createElement("td", "actions", createRemovalButton("Remove", `Remove member ${name}`, { members: [name] })),
+    createElement(
+      "td",
+      "actions",
+      expiryButton,
+      createRemovalButton("Remove", `Remove member ${name}`, { members: [name] }),
+    ),
   );
 }
 
@@ -63,6 +69,31 @@ function createRoleSelector(name, currentRole) {
     ariaLabel: `Role of ${name}`,
     onchange: () => reportErrors(changeRole),
   });
+}
+
+/** @param {string} name */
+async function changeExpiry(name) {
+  const text = 'Enter the number of days from now, or "never".';
+  const answer = await askQuestion({
+    title: `When does the membership of ${name} end?`,
+    text,
+    label: "Set expiry",
+    value: "30",
+  });
+  if (answer !== null) {
+    const dayCount = answer.trim().toLowerCase() === "never" ? null : Number(answer);
+    if (dayCount !== null && !(dayCount > 0 && dayCount <= MAX_EXPIRY_DAYS)) {
+      throw new Error(`"${answer}" is neither "never" nor a number of days up to ${MAX_EXPIRY_DAYS}.`);
+    }
+    const expires_ns = dayCount && Math.round(Date.now() + dayCount * 86_400_000) * 1e6;
+    const resultText = `The membership of ${name} ${expires_ns ? `ends on ${formatTime(expires_ns)}` : "does not end"}.`;
+    await changeAccess(
+      "PUT",
+      `/v1/members/${encodeURIComponent(validateName(name))}/expiry`,
+      { expires_ns },
+      resultText,
+    );
+  }
 }
 
 /**
@@ -93,40 +124,23 @@ async function removeAccess(title, request) {
 }
 
 /**
+ * Sends an admin's change, and shows its result.
+ *
  * @param {string} method
  * @param {string} url
- * @param {object} request
+ * @param {object | undefined} request
  * @param {string} resultText
  */
-async function changeAccess(method, url, request, resultText) {
-  showMessage("muted", "Changing access. A new drive key takes about 10 seconds…");
+export async function changeAccess(method, url, request, resultText) {
+  showMessage("muted", "Applying the change. One that takes access away needs about 10 seconds…");
   await callApi(method, url, { body: JSON.stringify(request) });
   await refreshIdentity();
   renderMembers();
+  requestRefresh();
   showMessage("good", resultText);
-}
-
-async function createInvitation() {
-  const member = getElement("invited-member", HTMLInputElement).value.trim();
-  const kind = getElement("invited-kind", HTMLSelectElement).value;
-  const role = members.find(({ name }) => name === member)?.role ?? getElement("invited-role", HTMLSelectElement).value;
-  const body = JSON.stringify({ member, role, kind, max_uses: 1, ttl_seconds: TICKET_LIFETIME_HOURS * 3600 });
-  getElement("ticket-notice").hidden = true;
-  /** @type {Invitation} */
-  const { ticket } = await callApi("POST", "/v1/invitations", { body });
-  setText(
-    "ticket-text",
-    `This secret command admits one ${kind} of ${member} (${role}) within ${TICKET_LIFETIME_HOURS} hours. Run it there, with the name of its site:`,
-  );
-  setText("ticket", `meshdrive join ${ticket} --site SITE`);
-  getElement("ticket-notice").hidden = false;
 }
 
 /** Connects the view's controls. */
 export function initializeMembers() {
   getElement("member-filter").oninput = renderMembers;
-  getElement("invitation").onsubmit = (event) => {
-    event.preventDefault();
-    void reportErrors(createInvitation);
-  };
 }

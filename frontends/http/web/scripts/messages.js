@@ -59,6 +59,30 @@ export function createButton(label, action) {
 }
 
 /**
+ * Like `createButton`, with a longer name for tooltips and screen readers.
+ *
+ * @param {string} label
+ * @param {string} ariaLabel
+ * @param {() => unknown} action
+ */
+export function createLabelledButton(label, ariaLabel, action) {
+  return Object.assign(createButton(label, action), { ariaLabel, title: ariaLabel });
+}
+
+/**
+ * Makes the form with `id` run `action`, and show its error.
+ *
+ * @param {string} id
+ * @param {() => unknown} action
+ */
+export function connectForm(id, action) {
+  getElement(id).onsubmit = (event) => {
+    event.preventDefault();
+    void reportErrors(action);
+  };
+}
+
+/**
  * Shows a dialog, with a text field if there is a `value`. Returns that field's text, or null after "Cancel".
  *
  * @param {{title: string, label: string, text?: string, items?: string[], value?: string}} question

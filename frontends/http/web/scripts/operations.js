@@ -275,13 +275,15 @@ export async function restoreShapefile(path, query, baseEtag) {
 }
 
 /**
- * Shows what the restore of the file or tree at `path` would change, and performs it once the user has confirmed the
- * changes that it would still make.
+ * Shows what the restore that `query` selects would change, until the user has confirmed the changes that it would still
+ * make.
  *
  * @param {string} path
- * @param {string} at
+ * @param {Record<string, string>} query
+ * @param {{title: string, note: string}} question
+ * @returns {Promise<Record<string, string> | null>} The headers of the request that makes only those changes.
  */
-export async function restoreTree(path, at) {
+async function confirmRestore(path, query, { title, note }) {
   /** @type {{plan: TreeReport, headers: Record<string, string>} | null} */
   let confirmed = null;
   for (;;) {
@@ -289,46 +291,94 @@ export async function restoreTree(path, at) {
     // A later call with this key changes only the versions that this one lists.
     const headers = createWriteHeaders();
     /** @type {TreeReport} */
-    const plan = await callApi("POST", buildUrl("/v1/trees", path, { at, dry_run: true, store_plan: true }), {
+    const plan = await callApi("POST", buildUrl("/v1/trees", path, { ...query, dry_run: true, store_plan: true }), {
       headers,
     });
     if (plan.changes.length === 0) {
-      return showMessage("good", "Nothing has changed since then.");
+      const text = query.member ? "Nothing is left to undo." : "Nothing has changed since then.";
+      showMessage(plan.kept_count > 0 ? "warning" : "good", text + describeKeptEntries(plan));
+      return null;
     }
     if (confirmed && describePlan(plan) === describePlan(confirmed.plan)) {
-      break;
+      showMessage("muted", "Restoring. Keep this page open…");
+      return confirmed.headers;
     }
     const answer = await askQuestion({
-      title: `Restore ${path || "the whole drive"} to ${formatTime(Date.parse(at) * 1e6)}?`,
-      text: `${confirmed ? "Files have changed since the last question. " : ""}This restores ${formatCount(plan.restored_count, "item")} and deletes ${plan.deleted_count}, for everyone. ${getShapefileStem(path) ? "The other parts of a shapefile are restored too. " : ""}The present state stays in the history.`,
-      items: listChanges(plan),
+      title,
+      text: `${confirmed ? "Files have changed since the last question. " : ""}This restores ${formatCount(plan.restored_count, "item")} and deletes ${plan.deleted_count}, for everyone. ${note}The present state stays in the history.`,
+      items: [...plan.kept.map((kept) => `keep ${kept.path}: ${kept.reason}`), ...listChanges(plan)],
       label: "Restore",
     });
     if (answer === null) {
-      return;
+      return null;
     }
     confirmed = { plan, headers };
   }
-  showMessage("muted", "Restoring. Keep this page open…");
+}
+
+/** @param {TreeReport} report */
+function describeKeptEntries({ kept, kept_count }) {
+  const paths = kept.slice(0, MAX_REPORTED_FAILURES).map(({ path, reason }) => `${path}: ${reason}`);
+  const suffix = kept_count > paths.length ? "; …" : "";
+  return kept_count > 0 ? ` Kept ${formatCount(kept_count, "item")}: ${paths.join("; ")}${suffix}` : "";
+}
+
+/**
+ * Performs a confirmed restore, and returns the text of its result.
+ *
+ * @param {string} path
+ * @param {Record<string, string>} query
+ * @param {Record<string, string>} headers
+ */
+async function runRestore(path, query, headers) {
+  const describeReport = (/** @type {TreeReport} */ report) => {
+    const { restoredCount, deletedCount } = countChanges(report);
+    return `Restored ${formatCount(restoredCount, "item")} and deleted ${deletedCount}.`;
+  };
+  const report = await changeTree("POST", buildUrl("/v1/trees", path, query), headers).catch((error) => {
+    throw error instanceof PartialFailure ? new Error(`${describeReport(error.report)} ${error.message}`) : error;
+  });
+  return describeReport(report) + describeKeptEntries(report);
+}
+
+/**
+ * @param {string} path
+ * @param {string} member
+ * @param {string} since
+ */
+export async function restoreMemberChanges(path, member, since) {
+  const title = `Undo the changes of ${member} in ${path || "the whole drive"} since ${formatTime(Date.parse(since) * 1e6)}?`;
+  const headers = await confirmRestore(path, { member, since }, { title, note: "The work of others stays. " });
+  if (headers) {
+    showMessage("good", await runRestore(path, { member, since }, headers));
+    requestRefresh();
+  }
+}
+
+/**
+ * @param {string} path
+ * @param {string} at
+ */
+export async function restoreTree(path, at) {
+  const title = `Restore ${path || "the whole drive"} to ${formatTime(Date.parse(at) * 1e6)}?`;
+  const note = getShapefileStem(path) ? "The other parts of a shapefile are restored too. " : "";
+  const headers = await confirmRestore(path, { at }, { title, note });
+  if (!headers) {
+    return;
+  }
   const parts = await restoreShapefile(path, { at });
   if (parts) {
     changeRoute({ at: "" });
     return showMessage("good", `Restored ${formatCount(parts.length, "part")} of the shapefile.`);
   }
-  const describeReport = (/** @type {TreeReport} */ report) => {
-    const { restoredCount, deletedCount } = countChanges(report);
-    return `Restored ${formatCount(restoredCount, "item")} and deleted ${deletedCount}.`;
-  };
-  const report = await changeTree("POST", buildUrl("/v1/trees", path, { at }), confirmed.headers).catch((error) => {
-    throw error instanceof PartialFailure ? new Error(`${describeReport(error.report)} ${error.message}`) : error;
-  });
+  const text = await runRestore(path, { at }, headers);
   changeRoute({ at: "" });
-  showMessage("good", describeReport(report));
+  showMessage("good", text);
 }
 
 /** @param {TreeReport} plan */
 function listChanges(plan) {
-  return plan.changes.map((change) => `${change.action} ${change.path}`);
+  return plan.changes.map((change) => `${change.action} ${change.from ? `${change.from} to ` : ""}${change.path}`);
 }
 
 /**

@@ -17,10 +17,17 @@ export function findHome(status, path) {
   return status?.volumes?.find((volume) => volume.site && isInTree(path, volume.path));
 }
 
+/** @param {{used_bytes?: number | null, quota_bytes?: number | null}} volume */
+export function describeUsage({ used_bytes, quota_bytes }) {
+  const usage = typeof used_bytes === "number" ? formatSize(used_bytes) : "unknown";
+  return typeof quota_bytes === "number" ? `${usage} of ${formatSize(quota_bytes)}` : usage;
+}
+
 /** @param {VolumeStatus} volume */
-function describeRisk({ site, single_site_bytes, oldest_single_site_seconds }) {
+function describeRisk({ site, single_site_bytes, oldest_single_site_seconds, single_site_is_lower_bound }) {
+  const prefix = single_site_is_lower_bound ? "at least " : "";
   const age = oldest_single_site_seconds ? `, the oldest for ${formatDuration(oldest_single_site_seconds)}` : "";
-  return single_site_bytes ? `${formatSize(single_site_bytes)} only at ${site}${age}` : "";
+  return single_site_bytes ? `${prefix}${formatSize(single_site_bytes)} only at ${site}${age}` : "";
 }
 
 /**
@@ -36,6 +43,8 @@ export function listVolumeBadges(status, path) {
         ["muted", volume.site ? `home at ${volume.site}` : "volume"],
         ["bad", volume.available ? "" : "unavailable"],
         ["warning", describeRisk(volume)],
+        ["muted", volume.read_only ? "read-only" : ""],
+        ["muted", typeof volume.quota_bytes === "number" ? describeUsage(volume) : ""],
       ]
     : [];
   return badges.filter(([, text]) => text);

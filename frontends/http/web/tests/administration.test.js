@@ -10,6 +10,7 @@ import { openThroughProxy } from "./proxy.js";
 import {
   MESHDRIVE_BINARY,
   answerQuestion,
+  chooseUpload,
   clickButton,
   createFiles,
   directory,
@@ -147,6 +148,76 @@ test("an admin invites, demotes and removes members, and a reader is offered no 
   await answerQuestion();
   await waitForText("The removal is complete");
   assert.deepEqual(await page.locator("#member-rows a").allTextContents(), ["ana", "ben", "carla"]);
+});
+
+test("an admin invites a guest, sets its expiry and revokes the invitation", async () => {
+  await page.getByRole("link", { name: "Members" }).click();
+  await page.getByLabel("Member to invite").fill("erik");
+  await page.getByLabel("Guest").check();
+  await page.getByLabel("Ends after").fill("30");
+  await clickButton("Invite");
+  await waitForText("one laptop of erik (guest, writer)");
+  const ticket = (await page.locator("#ticket").innerText()).split(" ")[2];
+  await waitForText(/^until /, page.locator("#member-rows"));
+  await clickButton("Set the expiry of erik");
+  await answerQuestion("never");
+  await waitForText("The membership of erik does not end.");
+
+  await clickButton("Revoke the invitation of erik");
+  await answerQuestion();
+  await waitForText("The invitation is revoked.");
+  await page.locator("#ticket-panel").waitFor({ state: "hidden" });
+  const joinArguments = ["join", ticket, "--site", "perth", "--name", "erik-1", "--listen", buildListenAddress(6)];
+  const result = spawnSync(MESHDRIVE_BINARY, ["--data-dir", join(directory, "erik"), ...joinArguments], { env });
+  assert.match(String(result.stderr), /revoked/);
+});
+
+// From the first access list on, the servers' pages are no admin's any more.
+test("an admin's laptop manages groups and volumes, and an upload above the quota says so", async () => {
+  const laptopArguments = ["--data-dir", join(directory, "ana-laptop")];
+  const ticket = execFileSync(MESHDRIVE_BINARY, ["--peer", "perth-1", "invite", "ana"], { env, stdio: "pipe" });
+  const joinArguments = ["join", String(ticket).trim(), "--site", "perth", "--listen", buildListenAddress(7)];
+  execFileSync(MESHDRIVE_BINARY, [...laptopArguments, ...joinArguments], { env, stdio: "pipe" });
+  spawnCommand([...laptopArguments, "serve"], "ignore");
+  await runUntilOutput([...laptopArguments, "status"]);
+  await page.goto(await servePage(...laptopArguments));
+  const submitChange = async (buttonName, answer, expected) => {
+    await clickButton(buttonName);
+    await answerQuestion(answer);
+    await waitForText(expected);
+  };
+
+  await page.getByRole("link", { name: "Volumes" }).click();
+  await page.getByLabel("Name of the group").fill("payroll");
+  await page.getByLabel("Member to add").fill("ana");
+  await clickButton("Add to group");
+  await waitForText("ana", page.locator("#group-rows"));
+  await page.getByLabel("Name of a new volume").fill("hr");
+  await page.getByLabel("Close it to all but").fill("payroll");
+  await clickButton("Create volume");
+  await waitForText("payroll: write");
+  await submitChange("Grant read access to hr", "ben", "ben may read in hr now.");
+  await submitChange("Set the quota of hr", "lots", "is not a size");
+  await submitChange("Set the quota of hr", "4 KiB", "0 B of 4.0 KiB");
+
+  await page.locator("#volume-rows").getByRole("link", { name: "hr" }).click();
+  await page.locator("#breadcrumbs").getByText("hr").waitFor();
+  await chooseUpload("salaries.csv", "1".repeat(5000));
+  await waitForText("of its quota of 4.0 KiB");
+
+  await page.getByRole("link", { name: "Volumes" }).click();
+  await submitChange("Take ben off the list of hr", undefined, "ben is off the list of hr.");
+  await submitChange("Make hr read-only", undefined, "hr is read-only now.");
+  const volume = JSON.parse(execFileSync(MESHDRIVE_BINARY, [...laptopArguments, "volume", "list", "--json"], { env }));
+  assert.deepEqual(
+    [volume.access, volume.quota_bytes, volume.read_only],
+    [[{ principal: "payroll", level: "write" }], 4096, true],
+  );
+  await submitChange("Delete the volume hr", undefined, "hr is deleted.");
+
+  await page.goto(url.replace("#", "#view=access&"));
+  await waitForText("payroll", page.locator("#group-rows"));
+  assert.equal(await page.locator("#new-volume").isVisible(), false);
 });
 
 function runUntilOutput(args, expected = "") {

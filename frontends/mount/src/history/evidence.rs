@@ -146,7 +146,7 @@ impl CallerHistory {
             evidence.record_partial_read();
         }
         let loaded_etag = self.loaded_documents.lock().get(&(caller.process, replaced.file_id)).copied();
-        if let Some(etag) = loaded_etag.filter(|etag| bases.is_known_to_program(&etag.to_string())) {
+        if let Some(etag) = loaded_etag.filter(|etag| self.is_known_to_saver(bases, &etag.to_string())) {
             evidence.record_load(etag);
         }
         Ok(evidence)

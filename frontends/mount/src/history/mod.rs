@@ -166,7 +166,13 @@ impl CallerHistory {
     /// Returns whether another read of `version` by `caller` would change no record.
     pub fn is_read_recorded(&self, caller: Caller, version: &VersionInfo) -> bool {
         let FileBases { user, program } = self.store.get_bases(caller.process, &version.file_id.to_string());
-        [user, program].iter().all(|bases| bases.has_read_version(&version.etag.to_string()))
+        let etag = version.etag.to_string();
+        user.has_read_version(&etag) && (program.has_read_version(&etag) || !self.store.keeps_process_bases)
+    }
+
+    /// Returns whether the saving program knows the version with `etag`, as far as the mount can tell programs apart.
+    fn is_known_to_saver(&self, bases: &FileBases, etag: &str) -> bool {
+        if self.store.keeps_process_bases { bases.is_known_to_program(etag) } else { bases.is_known_to_user(etag) }
     }
 
     /// Records that `caller` has loaded `version` as a document, and not merely read it.
@@ -192,7 +198,7 @@ impl CallerHistory {
         }
         let replaced_etag = replaced.map(|replaced| replaced.etag.to_string());
         self.update_bases(caller, version, |bases| {
-            if is_replacement || replaced_etag.as_ref().is_none_or(|etag| bases.is_known_to_program(etag)) {
+            if is_replacement || replaced_etag.as_ref().is_none_or(|etag| self.is_known_to_saver(bases, etag)) {
                 bases.record_save(replaced_etag.as_deref(), &version.etag.to_string());
             }
             if version.base == Some(BaseKind::Doubtful) {

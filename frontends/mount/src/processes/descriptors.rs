@@ -11,7 +11,7 @@ use procfs::ProcResult;
 use procfs::process::{FDPermissions, FDTarget, Process};
 use rustix::fs::OFlags;
 
-use super::proc_files::{query_proc, read_last_process_id};
+use super::queries::{query_proc, read_last_process_id};
 
 /// A child that has only been forked in order to run another program closes its `O_CLOEXEC` descriptors in this time.
 const EXEC_TIMEOUT: Duration = Duration::from_millis(100);

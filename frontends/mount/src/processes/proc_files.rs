@@ -10,16 +10,13 @@ use async_trait::async_trait;
 use fuser::INodeNo;
 use meshdrive_core::path::DrivePath;
 use procfs::process::{Process, StatFlags};
-use procfs::{Current, LoadAverage, ProcError, ProcResult};
+use procfs::{ProcError, ProcResult};
 use rustix::process::Signal;
 
 use super::descriptors::{DescriptorTarget, SourceFile, list_source_files};
+use super::queries::{query_proc, read_last_process_id};
 use super::{Caller, ChildRole, ProcessKey, ProcessTable};
 
-/// Parts of `/proc` block while their process is in `execve`, which may in turn be waiting for this mount.
-const QUERY_TIMEOUT: Duration = Duration::from_secs(2);
-/// The timeout passes in steps, so that a pause of the mount uses up only one of them.
-const QUERY_STEP_COUNT: u32 = 20;
 const CALL_READ_INTERVAL: Duration = Duration::from_millis(1);
 const MAX_CALL_READS: usize = 1000;
 /// `/proc/locks` is read in pages, and omits a held lock if an earlier one is released between two pages.
@@ -27,18 +24,6 @@ const LOCK_LIST_READS: usize = 10;
 /// The numbers of `rename`, `renameat` and `renameat2`, for 64-bit and then for 32-bit programs.
 const RENAME_CALLS: &[i64] =
     if cfg!(target_arch = "x86_64") { &[82, 264, 316, 38, 302, 353] } else { &[38, 276, 329, 382] };
-
-pub(super) async fn query_proc<T: Default + Send + 'static>(
-    query: impl FnOnce() -> ProcResult<T> + Send + 'static,
-) -> T {
-    let mut answer = tokio::task::spawn_blocking(query);
-    for _ in 0..QUERY_STEP_COUNT {
-        if let Ok(result) = tokio::time::timeout(QUERY_TIMEOUT / QUERY_STEP_COUNT, &mut answer).await {
-            return result.ok().and_then(Result::ok).unwrap_or_default();
-        }
-    }
-    T::default()
-}
 
 /// Unlike `stat`, `status` does not block during `execve`. `procfs` rejects it if the kernel has truncated the program's
 /// name inside a character.
@@ -55,10 +40,6 @@ fn read_status_field(thread_id: u32, prefix: &str) -> ProcResult<Option<i32>> {
 
 fn read_process_id(thread_id: u32) -> ProcResult<i32> {
     read_status_field(thread_id, "Tgid:")?.ok_or(ProcError::Incomplete(None))
-}
-
-pub(super) fn read_last_process_id() -> Option<u32> {
-    LoadAverage::current().ok().map(|load| load.latest_pid)
 }
 
 /// The processes of this machine.
@@ -223,23 +204,4 @@ pub async fn list_working_directories(mount_point: PathBuf) -> HashSet<DrivePath
         Ok(std::fs::read_dir("/proc")?.flatten().filter_map(read_path).collect())
     })
     .await
-}
-
-#[cfg(test)]
-mod tests {
-    use std::pin::pin;
-    use std::sync::mpsc;
-
-    use super::*;
-
-    #[tokio::test]
-    async fn query_outlasts_a_pause_of_the_mount() {
-        let (sender, receiver) = mpsc::channel();
-        let mut query = pin!(query_proc(move || Ok(receiver.recv().is_ok())));
-        assert!(futures::poll!(&mut query).is_pending());
-        tokio::time::sleep(QUERY_TIMEOUT + QUERY_TIMEOUT / 10).await;
-        assert!(futures::poll!(&mut query).is_pending());
-        sender.send(()).unwrap();
-        assert!(query.await);
-    }
 }

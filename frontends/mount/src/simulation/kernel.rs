@@ -104,7 +104,7 @@ impl<'a> SystemCall<'a> {
         self.volume.record_writing_thread(file, self.thread_id).await;
         self.volume.write_file(file, if matches!(call, Call::Append(..)) { size } else { 0 }, bytes).await?;
         if matches!(call, Call::Overwrite(..)) {
-            let changes = AttributeChanges { size: Some(bytes.len() as u64), mode: None, modified_ns: None };
+            let changes = AttributeChanges { size: Some(bytes.len() as u64), ..AttributeChanges::default() };
             self.volume.handle_setattr(self.thread_id, &file.inode, Some(handle), changes, false).await?;
         }
         Ok(Reply::Done)

@@ -48,7 +48,7 @@ fn get_unit_key(path: &DrivePath) -> String {
     PartName::parse(path).map(|name| name.key).or_else(sidecar_key).unwrap_or_else(|| path.fold())
 }
 
-fn belongs_to_unit(edit: &UnsavedEdit, unit: &[UnsavedEdit]) -> bool {
+pub fn belongs_to_unit(edit: &UnsavedEdit, unit: &[UnsavedEdit]) -> bool {
     unit.iter().all(|other| match (&edit.unit, &other.unit) {
         (Some(own_unit), Some(other_unit)) => own_unit.id == other_unit.id,
         (None, None) => {
@@ -60,18 +60,26 @@ fn belongs_to_unit(edit: &UnsavedEdit, unit: &[UnsavedEdit]) -> bool {
     })
 }
 
+/// Groups `edits`, which are oldest first, as [`UnsavedStore::list_units`] does.
+pub fn group_edits(
+    edits: Vec<UnsavedEdit>,
+    is_member: fn(&UnsavedEdit, &[UnsavedEdit]) -> bool,
+) -> Vec<Vec<UnsavedEdit>> {
+    let mut units: Vec<Vec<UnsavedEdit>> = Vec::new();
+    for edit in edits.into_iter().rev() {
+        match units.iter_mut().find(|unit| is_member(&edit, unit)) {
+            Some(unit) => unit.push(edit),
+            None => units.push(vec![edit]),
+        }
+    }
+    units.iter_mut().for_each(|unit| unit.sort_by_cached_key(|edit| edit.path.fold() != get_unit_key(&edit.path)));
+    units
+}
+
 impl UnsavedStore {
     /// Returns the edits in units, newest first. The main file is the first of its unit.
     pub fn list_units(&self) -> Result<Vec<Vec<UnsavedEdit>>> {
-        let mut units: Vec<Vec<UnsavedEdit>> = Vec::new();
-        for edit in self.list_edits()?.into_iter().rev() {
-            match units.iter_mut().find(|unit| belongs_to_unit(&edit, unit)) {
-                Some(unit) => unit.push(edit),
-                None => units.push(vec![edit]),
-            }
-        }
-        units.iter_mut().for_each(|unit| unit.sort_by_cached_key(|edit| edit.path.fold() != get_unit_key(&edit.path)));
-        Ok(units)
+        Ok(group_edits(self.list_edits()?, belongs_to_unit))
     }
 
     /// Saves one of [`Self::list_units`] in one transaction, and removes its edits from the store.

@@ -24,6 +24,9 @@ impl Volume {
             file.is_counting_reads.store(self.history.record_read(file.opener, &version), Ordering::Relaxed);
             self.record_directories(&version.path);
             self.record_part_read(file.opener, &version);
+            if self.is_gateway() && file.is_writer {
+                self.history.record_load(file.opener, &version);
+            }
         }
     }
 

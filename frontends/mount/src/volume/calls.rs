@@ -84,7 +84,12 @@ impl Volume {
             self.update_directory_path(inode, Consistency::Local).await?;
         }
         let paths = [inode.get_path()];
-        self.run_change(&paths, self.set_attributes(thread_id, inode, file.as_deref(), changes)).await?;
+        let is_truncation = self.is_gateway() && changes.size == Some(0);
+        let result = self.run_change(&paths, self.set_attributes(thread_id, inode, file.as_deref(), changes)).await;
+        if is_truncation {
+            self.record_part_truncation(inode, &result).await;
+        }
+        result?;
         if clears_set_id_bits {
             self.run_change(&paths, self.clear_set_id_bits(thread_id, inode)).await?;
         }

@@ -100,8 +100,10 @@ impl Volume {
         if has_later_close && file.is_replacing() && !writer.is_interrupted() {
             return self.defer_save(file.opener, &file.inode, writer, !is_exiting).await;
         }
-        // A shell ignores the result of its `close`, after that of its command has succeeded. So does GDAL.
-        writer.is_result_ignored = writer.provisional_edit.is_some() || is_exiting || file.is_layer_rewrite();
+        // A shell ignores the result of its `close`, after that of its command has succeeded. So do GDAL and
+        // Windows.
+        writer.is_result_ignored =
+            writer.provisional_edit.is_some() || is_exiting || file.is_layer_rewrite() || self.is_gateway();
         // The kernel sends the release after `close` has returned. By then a colleague must be able to write.
         let result = match is_only_handle && (!is_still_open || file.is_layer) {
             true => self.save_and_release(file.opener, &file.inode, writer).await,
@@ -187,8 +189,15 @@ impl Volume {
             if let Some(database) = file.inode.get_database() {
                 return self.sync_database(&database, file, writer).await;
             }
-            self.save_or_keep(file.opener, &file.inode, writer).await?;
-            self.restore_lease(&file.inode, writer).await;
+            writer.is_result_ignored = self.is_gateway();
+            let result = self.save_or_keep(file.opener, &file.inode, writer).await;
+            writer.is_result_ignored = false;
+            match result {
+                Ok(()) => self.restore_lease(&file.inode, writer).await,
+                // Samba's `streams_xattr` may never answer a flush that fails. The edit is on the disk, and is retried.
+                Err(error) if self.is_gateway() && writer.is_kept() => tracing::warn!("{error}"),
+                Err(error) => return Err(error),
+            }
         }
         Ok(())
     }
@@ -201,6 +210,15 @@ impl Volume {
         }
         let part_result = self.release_part_handle(handle, &file.inode).await;
         self.release_handle(&file).await.and(part_result)
+    }
+
+    pub async fn release_all_files(&self) {
+        let handles = Vec::from_iter(self.open_files.lock().keys().copied());
+        for handle in handles {
+            if let Err(error) = self.release_file(handle).await {
+                tracing::warn!("{error}");
+            }
+        }
     }
 
     async fn release_handle(&self, file: &OpenFile) -> MountResult<()> {

@@ -19,7 +19,7 @@ use crate::listed_versions::convert_entry;
 use crate::metadata_cache::{Epoch, ListingId, MAX_LISTED_ENTRIES};
 
 /// The conventional number of an entry that has not been looked up. Some programs skip entries with the number 0.
-const UNKNOWN_INODE: INodeNo = INodeNo(0xffff_ffff);
+pub const UNKNOWN_INODE: INodeNo = INodeNo(0xffff_ffff);
 
 /// One entry, with the offset at which the listing continues after it.
 pub struct ListedEntry<'a> {

@@ -10,6 +10,7 @@ mod creating;
 mod databases;
 mod deferred_attributes;
 mod entries;
+mod gateway;
 mod leases;
 mod listing;
 mod moved_directories;
@@ -50,7 +51,9 @@ pub use self::attributes::AttributeChanges;
 pub use self::calls::Entry;
 use self::content::ContentChange;
 use self::creating::Creations;
-pub use self::listing::{ListedEntry, select_file_type};
+use self::gateway::Gateway;
+pub use self::gateway::{ChangeNotification, GatewayOptions};
+pub use self::listing::{ListedEntry, UNKNOWN_INODE, select_file_type};
 use self::open_directories::OpenDirectories;
 use self::opening::Reopening;
 use self::recent_calls::RecentCalls;
@@ -160,6 +163,8 @@ pub struct Volume {
     shared_self: Weak<Self>,
     /// Set once the drive is mounted.
     pub notifier: OnceLock<Notifier>,
+    /// Set if Samba is the only caller.
+    gateway: OnceLock<Gateway>,
     pub drive: Arc<dyn Drive>,
     pub processes: Arc<dyn ProcessTable>,
     mount_point: PathBuf,
@@ -218,6 +223,7 @@ impl Volume {
         Arc::new_cyclic(|shared_self| Self {
             shared_self: shared_self.clone(),
             notifier: OnceLock::new(),
+            gateway: OnceLock::new(),
             database_threads: Mutex::new(LruCache::new(MAX_RECENT_CALLERS)),
             shapefiles: Shapefiles::new(),
             retry_request: Notify::new(),
@@ -290,6 +296,7 @@ impl Volume {
         }
         let shared_path = self.inodes.lock().find_directory(&path).map(|directory| directory.get_path());
         if let Some(shared_path) = shared_path.filter(|shared_path| *shared_path != path)
+            && !self.is_gateway()
             && !self.processes.may_be_renaming(thread_id).await
         {
             let inode = self.look_up_spelling(thread_id, shared_path).await?;
@@ -335,6 +342,9 @@ impl Volume {
         }
         let result = self.peer_view.get_info(path, prefer_pinned).await;
         if let Ok(version) = &result {
+            if self.is_hidden_spelling(path, version) {
+                return Err(DriveError::NotFound { detail: format!("{path} has another spelling"), version: None });
+            }
             self.refresh_linked_database(path, version).await;
             self.unlink_if_undone(path, version).await;
         }
@@ -372,7 +382,7 @@ impl Volume {
         }
     }
 
-    pub async fn describe_lease_holder(&self, path: &DrivePath) -> MountResult<String> {
+    async fn describe_lease_holder(&self, path: &DrivePath) -> MountResult<String> {
         let holder = self.drive.get_lease_holder(path, self.timeout).await?.ok_or(Errno::ENODATA)?;
         Ok(format!("{} on {}", holder.member, holder.peer))
     }

@@ -33,8 +33,13 @@ impl OpenDirectories {
         self.handles.get(&handle).map(|(_, listing)| Arc::clone(listing))
     }
 
+    /// Returns the inode number of each handle.
+    pub fn iterate_numbers(&self) -> impl Iterator<Item = INodeNo> {
+        self.handles.values().map(|(number, _)| *number)
+    }
+
     fn is_open(&self, inode: &Inode) -> bool {
-        self.handles.values().any(|(number, _)| *number == inode.number)
+        self.iterate_numbers().any(|number| number == inode.number)
     }
 }
 

@@ -34,6 +34,11 @@ impl Volume {
         self.open_files.lock().get(&handle).cloned().ok_or(Errno::EBADF)
     }
 
+    /// The edit of a shapefile counts as an open file until it is saved.
+    pub fn has_open_files(&self) -> bool {
+        !self.open_files.lock().is_empty() || self.shapefiles.has_edits()
+    }
+
     /// Returns the process that has opened each handle of `inode`.
     pub(super) fn list_openers(&self, inode: &Inode) -> Vec<ProcessKey> {
         let open_files = self.open_files.lock();
@@ -63,6 +68,14 @@ impl Volume {
         }
         self.reopening_threads.lock().insert(thread_id, Reopening { lease, current_inode: None });
         Errno::ESTALE.into()
+    }
+
+    /// Ends the thread's [`Self::request_reopening`], for which the kernel will look up no name.
+    pub(super) async fn cancel_reopening(&self, thread_id: u32) {
+        let reopening = self.reopening_threads.lock().remove(&thread_id);
+        if let Some(lease) = reopening.and_then(|reopening| reopening.lease) {
+            lease.release_lease().await;
+        }
     }
 
     /// The kernel repeats no `open` if its lookup fails, and the lease with `epoch` would then block colleagues.

@@ -354,7 +354,7 @@ impl Volume {
     }
 }
 
-fn get_folded_name(path: &DrivePath) -> String {
+pub(super) fn get_folded_name(path: &DrivePath) -> String {
     path.fold().rsplit('/').next().unwrap_or_default().to_owned()
 }
 

@@ -9,7 +9,9 @@ use anyhow::ensure;
 use meshdrive_core::interface::DriveError;
 
 use super::Volume;
+use super::renaming::get_folded_name;
 use crate::processes::Caller;
+use crate::unsaved::units::{belongs_to_unit, group_edits};
 use crate::{RetryBase, UnsavedEdit};
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(2);
@@ -29,22 +31,25 @@ impl Volume {
         let mut refused_ids = HashSet::new();
         loop {
             let mut edits = self.unsaved.list_edits().unwrap_or_default();
-            edits.retain(|edit| edit.is_unreported && !refused_ids.contains(&edit.id));
-            if edits.is_empty() {
+            edits.retain(|edit| edit.is_unreported);
+            let mut units = group_edits(edits, |edit, unit| edit.unit.is_some() && belongs_to_unit(edit, unit));
+            units.retain(|unit| !refused_ids.contains(&unit[0].id));
+            if units.is_empty() {
                 self.retry_request.notified().await;
             }
             // Of two edits on one base only one can be saved, and that must be the later one.
             let mut waiting_paths = HashSet::new();
-            for edit in edits.into_iter().rev() {
+            for unit in units {
+                let edit = &unit[0];
                 if waiting_paths.contains(&edit.path.fold()) {
                     continue;
                 }
-                match self.retry_edit(&edit).await {
+                match self.retry_edits(&unit).await {
                     Ok(()) => tracing::warn!("{:?} is saved now, from the edit {}", edit.path.as_str(), edit.id),
                     Err(error) if is_temporary(&error) => drop(waiting_paths.insert(edit.path.fold())),
                     Err(error) => {
                         tracing::warn!("the edit {} remains unsaved: {error:#}", edit.id);
-                        refused_ids.insert(edit.id);
+                        refused_ids.insert(edit.id.clone());
                     }
                 }
             }
@@ -52,15 +57,18 @@ impl Volume {
         }
     }
 
-    async fn retry_edit(&self, edit: &UnsavedEdit) -> anyhow::Result<()> {
-        if edit.base_etag.is_none() {
+    async fn retry_edits(&self, unit: &[UnsavedEdit]) -> anyhow::Result<()> {
+        for edit in unit.iter().filter(|edit| edit.base_etag.is_none()) {
             let evidence = self.history.gather_evidence(Caller::default(), &edit.path, None, None).await?;
             ensure!(evidence.find_copied_version().is_none(), "it may lack changes of the file that was removed there");
         }
-        for version in self.unsaved.retry_unit(std::slice::from_ref(edit), RetryBase::Original).await? {
-            self.history.record_retry(edit.base_etag, &version);
+        for version in self.unsaved.retry_unit(unit, RetryBase::Original).await? {
+            // A move of its directory may have changed the path.
+            let edit = unit.iter().find(|edit| get_folded_name(&edit.path) == get_folded_name(&version.path));
+            self.history.record_retry(edit.and_then(|edit| edit.base_etag), &version);
             self.peer_view.record_version(&version);
             self.invalidate_listing_of(&version.path);
+            self.report_change(&version);
         }
         Ok(())
     }

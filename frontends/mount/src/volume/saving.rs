@@ -6,6 +6,7 @@ use std::sync::Arc;
 use fuser::Errno;
 use futures::FutureExt;
 use meshdrive_client::{generate_idempotency_key, retry_write};
+use meshdrive_core::entry::QUOTA_BLOCK_BYTES;
 use meshdrive_core::interface::{Attributes, DriveError, DriveResult, VersionInfo, WriteOptions};
 
 use super::creating::LEASE_POLL_INTERVAL;
@@ -36,16 +37,21 @@ pub(super) fn convert_metadata(metadata: Metadata) -> Attributes {
     }
 }
 
+/// Returns the attributes with which the pending changes of the inode with `state` are saved.
+pub(super) fn convert_state(state: &InodeState) -> Attributes {
+    Attributes { extended_attributes: state.changed_extended_attributes.clone(), ..convert_metadata(state.metadata) }
+}
+
 /// Describes the failed save of the inode with `state`.
 pub fn describe_edit(state: InodeState, idempotency_key: String, reason: String) -> UnsavedEdit {
     UnsavedEdit {
         id: format!("{:08x}", rand::random::<u32>()),
+        attributes: convert_state(&state),
         path: state.path,
         size: state.metadata.size,
         failed_ns: get_current_time(),
         reason,
         base_etag: state.saved.as_ref().map(|saved| saved.etag),
-        attributes: convert_metadata(state.metadata),
         idempotency_key,
         missing_ranges: Vec::new(),
         file_id: state.saved.as_ref().map(|saved| saved.file_id),
@@ -128,7 +134,7 @@ impl Volume {
         Ok(check_result?)
     }
 
-    /// Fails if the lease is lost, the drive is unreachable or full, or the peer does not become ready within the timeout.
+    /// Fails if the lease is lost, the drive is unreachable, it or the volume is full, or the peer does not become ready within the timeout.
     async fn check_deferred_save(&self, inode: &Inode, writer: &mut Writer) -> DriveResult<()> {
         let path = inode.get_path();
         let check_lease = async {
@@ -140,10 +146,12 @@ impl Volume {
             Ok(_) | Err(DriveError::NotFound { .. } | DriveError::PathConflict(_)) => {}
             Err(error) => return Err(error),
         }
+        let saved_size = inode.get_saved_version().map_or(0, |saved| saved.size);
+        let growth_bytes = writer.draft.get_size().saturating_sub(saved_size.next_multiple_of(QUOTA_BLOCK_BYTES));
         if self.peer_view.was_in_available_home(&path) {
             let peer_view = Arc::clone(&self.peer_view);
             tokio::spawn(async move { peer_view.update_health().await });
-            return Ok(());
+            return self.peer_view.check_quota(&path, growth_bytes).await;
         }
         let wait_until_ready = async {
             loop {
@@ -166,19 +174,23 @@ impl Volume {
                 "{size} bytes exceed the drive's {} free bytes",
                 space.available_bytes
             ))),
-            _ => Ok(()),
+            _ => self.peer_view.check_quota(&path, growth_bytes).await,
         }
     }
 
     /// Stores the pending changes as an unsaved edit, and returns `error`, which has prevented their save.
     fn keep_changes(&self, inode: &Inode, writer: &mut Writer, error: DriveError) -> MountResult<()> {
-        if let Some(change_key) = writer.change_key.clone().filter(|_| !writer.is_kept()) {
+        let is_unreported =
+            writer.is_result_ignored && !writer.is_interrupted() && writer.find_failed_close().is_none();
+        // A client of a gateway that closes the file after a failed rename has not rolled its change back.
+        let needs_retry =
+            self.is_gateway() && is_unreported && writer.kept_edit.as_ref().is_some_and(|edit| !edit.is_unreported);
+        if let Some(change_key) = writer.change_key.clone().filter(|_| !writer.is_kept() || needs_retry) {
             let modified_ns = inode.state.lock().metadata.modified_ns;
             let mut edit = self.describe_changes(inode, writer, change_key, error.to_string());
             writer.failed_saves.record_attempt(&self.lease_records.own_peer, edit.size, modified_ns);
             (edit.failed_saves, edit.is_interrupted) = (writer.failed_saves.clone(), writer.is_interrupted());
-            edit.is_unreported =
-                writer.is_result_ignored && !writer.is_interrupted() && writer.find_failed_close().is_none();
+            edit.is_unreported = is_unreported;
             match self.keep_edit(&edit, &writer.draft) {
                 Err(error) if writer.is_closing && is_disk_full(&error) => {
                     self.unsaved.move_edit(edit.clone(), &mut writer.draft).inspect_err(|_| {
@@ -323,7 +335,7 @@ impl Volume {
             lease_epoch: writer.get_last_lease_epoch(),
             releases_lease: writer.is_closing && writer.lease.is_some(),
             idempotency_key: writer.change_key.clone(),
-            attributes: convert_metadata(state.metadata),
+            attributes: convert_state(state),
             ..self.create_write_options(state.saved.as_deref())
         };
         let origin = writer.draft.get_unchanged_origin().filter(|origin| origin.size == writer.draft.get_size());

@@ -52,7 +52,7 @@ impl Volume {
         self.watch.record_use();
         loop {
             let start_request = self.watch.start_request.notified();
-            if self.watch.is_idle() {
+            if self.is_watch_idle() {
                 start_request.await;
             }
             let result = self.follow_changes(own_peer).await;
@@ -64,13 +64,20 @@ impl Volume {
         }
     }
 
+    fn is_watch_idle(&self) -> bool {
+        self.watch.is_idle() && !self.has_watching_client()
+    }
+
     async fn follow_changes(&self, own_peer: &str) -> DriveResult<()> {
-        let changes = self.drive.subscribe_hints("").await?.try_for_each(|version| {
+        let hints = self.drive.subscribe_hints("").await?;
+        self.record_missed_changes();
+        self.report_missed_changes();
+        let changes = hints.try_for_each(|version| {
             self.apply_change(&version, version.peer == own_peer);
             std::future::ready(Ok(()))
         });
         let idleness = async {
-            while !self.watch.is_idle() {
+            while !self.is_watch_idle() {
                 tokio::time::sleep(POLL_INTERVAL).await;
             }
         };
@@ -114,6 +121,10 @@ impl Volume {
         };
         if !is_local || !inodes.iter().any(|inode| is_known(inode)) {
             self.update_directory_time(version, is_local);
+        }
+        // Samba reports the changes of its own calls.
+        if !is_local || version.conflict.is_some() {
+            self.report_change(version);
         }
         let directories = Vec::from_iter(inodes.iter().filter(|inode| inode.is_directory()));
         if directories.is_empty() {
@@ -176,7 +187,9 @@ impl Volume {
         let inodes = self.inodes.lock();
         let cache = self.metadata_cache.lock();
         let is_current = |saved: &VersionInfo| cache.is_current(&saved.path, saved.file_id, saved.version);
+        // A client of a gateway reads the entry as soon as it is notified, and an expiry can take longer.
         let is_granted = self.watch.can_expire_entries.load(Ordering::Relaxed)
+            && !self.is_gateway()
             && inodes.get_inode_count() >= MIN_CACHED_NAME_COUNT
             && epoch.is_some()
             && epoch == cache.get_epoch()

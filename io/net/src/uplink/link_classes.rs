@@ -7,7 +7,7 @@ use std::time::Duration;
 use meshdrive_core::ids::SiteId;
 use meshdrive_core::roster::LinkClass;
 
-use super::probing::LinkMeasurement;
+use super::LinkMeasurement;
 use crate::Network;
 
 /// A site is slow below the first rate, in bytes a second, and stays so up to the second: 48 and 96 Mbit/s.

@@ -9,8 +9,8 @@ mod estimator;
 mod inbound_delay;
 mod link_classes;
 mod load;
-mod probing;
-mod reports;
+mod measurement;
+mod report;
 mod site_rates;
 
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -28,9 +28,9 @@ pub(crate) use self::estimator::{AckEvent, Bottleneck};
 use self::inbound_delay::InboundDelay;
 pub(crate) use self::inbound_delay::{ClockOffset, read_timestamp};
 use self::load::Load;
-pub(crate) use self::probing::{FAST_RATE, answer_train, write_train};
-use self::probing::{LinkMeasurement, Measurements};
-use self::reports::Report;
+pub(crate) use self::measurement::{FAST_RATE, LinkMeasurement, Measurements};
+pub(crate) use self::report::Report;
+pub(crate) use self::site_rates::AnnouncementSchedule;
 use self::site_rates::SiteRates;
 use crate::parity::LossMonitor;
 use crate::rate_limit::{PRIORITIES, Rank, RateLimiter};
@@ -112,7 +112,7 @@ pub(crate) struct Uplink {
     report_due: Notify,
     losses: LossMonitor,
     pub(crate) site_rates: SiteRates,
-    measurements: watch::Sender<Measurements>,
+    pub(crate) measurements: watch::Sender<Measurements>,
 }
 
 impl Uplink {
@@ -174,7 +174,7 @@ impl Uplink {
     }
 
     /// Adopts the result of a probe of this site's link.
-    fn adopt_measurement(&self, measurement: LinkMeasurement) {
+    pub(crate) fn adopt_measurement(&self, measurement: LinkMeasurement) {
         let mut state = self.state.lock();
         let [(upload_rate, is_upload_limit), (download_rate, is_download_limit)] = measurement.get_lower_bounds();
         state.estimator.record_probe(upload_rate, is_upload_limit);
@@ -267,8 +267,12 @@ impl Uplink {
     }
 
     /// Returns the bytes a second of the slower direction of the site's link, among those that have a known limit.
-    fn get_link_rate(&self) -> Option<u64> {
-        self.state.lock().downlink.get_rate(Instant::now()).into_iter().chain(self.get_measured_rate()).min()
+    pub(crate) fn get_link_rate(&self) -> Option<u64> {
+        self.get_download_rate().into_iter().chain(self.get_measured_rate()).min()
+    }
+
+    pub(crate) fn get_download_rate(&self) -> Option<u64> {
+        self.state.lock().downlink.get_rate(Instant::now())
     }
 
     /// Returns whether another program keeps the uplink's queue full.
@@ -281,7 +285,7 @@ impl Uplink {
         self.state.lock().contention.is_recent(now)
     }
 
-    fn is_sampling(&self) -> bool {
+    pub(crate) fn is_sampling(&self) -> bool {
         self.state.lock().estimator.is_sampling(Instant::now())
     }
 
@@ -301,14 +305,14 @@ impl Uplink {
         }
     }
 
-    async fn wait_for_report(&self) -> Report {
+    pub(crate) async fn wait_for_report(&self) -> Report {
         while !self.state.lock().report.is_due() {
             self.report_due.notified().await;
         }
         std::mem::take(&mut self.state.lock().report)
     }
 
-    fn record_report(&self, report: &Report) {
+    pub(crate) fn record_report(&self, report: &Report) {
         let mut state = self.state.lock();
         state.estimator.record_neighbor_bytes(report.acked_bytes.into());
         state.contention.delivered.add_bytes(report.acked_bytes as usize, Instant::now());
@@ -324,7 +328,7 @@ impl Uplink {
         }
     }
 
-    fn record_timer_delay(&self, delay: Duration) {
+    pub(crate) fn record_timer_delay(&self, delay: Duration) {
         let mut state = self.state.lock();
         state.timer_delay = state.timer_delay.mul_f64(TIMER_DELAY_DECAY).max(delay.saturating_sub(TIMER_RESOLUTION));
     }

@@ -18,7 +18,7 @@ const UNLIMITED_RATE: u64 = 1 << 40;
 
 /// Announces a rate at doubling intervals, and starts over when it has changed by a factor of 2.
 #[derive(Default)]
-pub(super) struct AnnouncementSchedule {
+pub(crate) struct AnnouncementSchedule {
     rate: u64,
     interval: Duration,
     due_time: Option<Instant>,
@@ -26,7 +26,7 @@ pub(super) struct AnnouncementSchedule {
 
 impl AnnouncementSchedule {
     /// Returns the rate to announce now, if any. One that is no longer known is withdrawn.
-    pub(super) fn claim_announcement(&mut self, rate: Option<u64>) -> Option<u64> {
+    pub(crate) fn claim_announcement(&mut self, rate: Option<u64>) -> Option<u64> {
         let rate = rate.or(self.due_time.map(|_| UNLIMITED_RATE))?;
         let (now, has_changed) = (Instant::now(), rate.max(self.rate) >= 2 * rate.min(self.rate));
         if !has_changed && self.due_time > Some(now) {

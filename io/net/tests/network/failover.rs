@@ -1,14 +1,15 @@
 //! Killed, paused and restarted peers.
 
+use std::cell::Cell;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::FutureExt;
 use meshdrive_core::environment::Transport;
 use meshdrive_core::roster::PeerKind::{Laptop, Server};
 use tokio::sync::watch;
 
-use crate::cluster::{Cluster, ECHO, to_peer_id, wait_until};
+use crate::cluster::{Cluster, ECHO, TEST_TIMEOUT, to_peer_id, wait_until};
 
 #[tokio::test]
 async fn request_survives_a_relay_that_pauses_after_forwarding_it() {
@@ -129,10 +130,12 @@ async fn stall_after_many_false_alarms_causes_no_hedge_and_no_dial() {
 
 #[tokio::test]
 async fn laptop_avoids_a_slow_gateway_until_it_recovers() {
+    const MAX_DELAY: Duration = Duration::from_millis(1600);
     let mut peers = vec![(0, Server), (0, Server), (0, Laptop)];
     peers.extend([(1, Laptop); 6]);
     peers.push((1, Server));
     let cluster = Cluster::new(&peers).start_peers().await;
+    let other_round_trip = Cell::new(Duration::ZERO);
     // Before each counted request the gateway answers one after `delay`, because its prompt answers to probes soon
     // lower its smoothed round trip again. It is running while the requests are counted.
     let count_relayed_requests = async |delay: Duration| {
@@ -141,19 +144,27 @@ async fn laptop_avoids_a_slow_gateway_until_it_recovers() {
             let pause = cluster.pause_peer(0).await;
             let resume_gateway = tokio::time::sleep(delay).map(|()| drop(pause));
             tokio::join!(cluster.call_echo(2, 0, 100), resume_gateway).0.unwrap();
+            let round_trip = cluster.get_network(2).get_round_trip_time(to_peer_id(1)).unwrap_or(Duration::MAX);
+            other_round_trip.update(|longest| longest.max(round_trip));
             cluster.call_echo(2, destination, 100).await.unwrap();
         }
         cluster.read_metric(0, "relayed_requests_total") - earlier_count
     };
     let is_relaying = async || count_relayed_requests(Duration::ZERO).await > 0;
     wait_until("the gateway relays", is_relaying).await;
-    // A server is slow only relative to the others, which a busy machine delays too.
-    let mut delay = Duration::ZERO;
-    let is_avoided = async || {
-        delay = (delay + Duration::from_millis(400)).min(Duration::from_millis(1600));
-        count_relayed_requests(delay).await == 0
-    };
-    wait_until("the laptop avoids the gateway", is_avoided).await;
+    // A server is slow only relative to the others, which a busy machine delays too. So an attempt counts as a failure
+    // only if the other gateway was prompt throughout.
+    let (mut delay, mut failure_count, start_time) = (Duration::ZERO, 0, Instant::now());
+    loop {
+        delay = (delay + MAX_DELAY / 4).min(MAX_DELAY);
+        other_round_trip.set(Duration::ZERO);
+        if count_relayed_requests(delay).await == 0 {
+            break;
+        }
+        failure_count += u32::from(delay == MAX_DELAY && other_round_trip.get() < MAX_DELAY / 50);
+        assert!(failure_count < 2, "the laptop does not avoid the gateway");
+        assert!(start_time.elapsed() < 10 * TEST_TIMEOUT, "the other gateway takes {:?}", other_round_trip.get());
+    }
     wait_until("the gateway relays again", is_relaying).await;
 }
 

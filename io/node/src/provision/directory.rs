@@ -16,7 +16,10 @@ use meshdrive_roster::{Genesis, is_same_name};
 
 use crate::provision::backup::{back_up_file, get_backup_name, read_or_restore};
 use crate::provision::config::{CONFIG_FILE, Config};
-use crate::provision::files::{DirectoryLock, SECRET_MODE, create_private_directory, lock_directory, write_file};
+use crate::provision::files::{
+    DirectoryLock, OTHER_USERS_MODE, SECRET_MODE, create_private_directory, lock_directory, restrict_directory,
+    write_file,
+};
 use crate::provision::identity::{IDENTITY_FILE, read_identity_file};
 
 /// The servers of the last ticket. Their LAN addresses may be the only way to the first connection.
@@ -30,9 +33,6 @@ const STATE_DIRECTORY: &str = "state";
 const ROSTER_HEADER: &[u8] = b"meshdrive-roster-1\n";
 /// A shorter token could be guessed, and an empty one would switch authentication off.
 const MIN_TOKEN_LENGTH: usize = 16;
-/// An operator may share a secret with a group, but not with everyone.
-const OTHER_USERS_MODE: u32 = 0o007;
-const DIRECTORY_MODE: u32 = 0o700;
 const PUBLIC_MODE: u32 = 0o644;
 
 /// A data directory that no other process uses until this value is dropped.
@@ -141,19 +141,6 @@ fn restrict_access(path: &Path) {
     }
 }
 
-/// Makes `directory` private if it is open to all users, as one that existed before the provisioning may be.
-pub(crate) fn restrict_directory(directory: &Path) {
-    let mode = fs::metadata(directory).ok().as_ref().and_then(get_mode).unwrap_or(DIRECTORY_MODE);
-    if mode & OTHER_USERS_MODE != 0
-        && let Err(error) = set_mode(directory, DIRECTORY_MODE)
-    {
-        tracing::warn!(
-            "cannot change the mode of {} from {mode:o} to {DIRECTORY_MODE:o}: {error}",
-            directory.display()
-        );
-    }
-}
-
 /// Checks that provisioning `path` would adopt no other drive's state, and overwrite only what an interrupted
 /// provisioning has written: a configuration beside an identity and a token. `keygen` writes no token.
 pub(crate) fn check_unused(path: &Path) -> Result<()> {
@@ -173,7 +160,8 @@ pub(crate) fn complete_directory(path: &Path, config: &Config, genesis: &Genesis
     write_genesis(path, genesis)
 }
 
-pub(crate) fn write_config(directory: &Path, config: &Config) -> Result<()> {
+/// Replaces the `config.toml` in `directory`.
+pub fn write_config(directory: &Path, config: &Config) -> Result<()> {
     write_file(directory, CONFIG_FILE, PUBLIC_MODE, toml::to_string(config)?.as_bytes())
 }
 

@@ -1,11 +1,16 @@
 //! Private, durable files and directories.
 
-use std::fs::{File, TryLockError};
+use std::fs::{self, File, TryLockError};
 use std::io::Write;
 use std::path::Path;
 
 use anyhow::{Context, Result, bail};
-use meshdrive_platform::{create_file, open_directory_lock, rename_file, sync_directory};
+use meshdrive_platform::{create_file, get_mode, open_directory_lock, rename_file, set_mode, sync_directory};
+
+/// An operator may share a secret with a group, but not with everyone.
+pub(crate) const OTHER_USERS_MODE: u32 = 0o007;
+
+const DIRECTORY_MODE: u32 = 0o700;
 
 pub(crate) const SECRET_MODE: u32 = 0o600;
 
@@ -43,7 +48,7 @@ pub(crate) fn create_private_directory(path: &Path) -> Result<()> {
 }
 
 /// Replaces the file `name` in `directory` atomically and durably.
-pub(crate) fn write_file(directory: &Path, name: &str, mode: u32, content: &[u8]) -> Result<()> {
+pub fn write_file(directory: &Path, name: &str, mode: u32, content: &[u8]) -> Result<()> {
     let path = directory.join(name);
     let replace_file = || {
         let mut file = tempfile::Builder::new().make_in(directory, |path| create_file(path, mode))?;
@@ -53,6 +58,19 @@ pub(crate) fn write_file(directory: &Path, name: &str, mode: u32, content: &[u8]
         sync_directory(directory)
     };
     replace_file().with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// Makes `directory` private if it is open to all users, as one that existed before the provisioning may be.
+pub(crate) fn restrict_directory(directory: &Path) {
+    let mode = fs::metadata(directory).ok().as_ref().and_then(get_mode).unwrap_or(DIRECTORY_MODE);
+    if mode & OTHER_USERS_MODE != 0
+        && let Err(error) = set_mode(directory, DIRECTORY_MODE)
+    {
+        tracing::warn!(
+            "cannot change the mode of {} from {mode:o} to {DIRECTORY_MODE:o}: {error}",
+            directory.display()
+        );
+    }
 }
 
 #[cfg(test)]

@@ -11,8 +11,7 @@ use meshdrive_core::signing::{Identity, Signer};
 use meshdrive_roster::derive_grant_key;
 use serde::Deserialize;
 
-use crate::provision::directory::restrict_directory;
-use crate::provision::files::{SECRET_MODE, create_private_directory, lock_directory, write_file};
+use crate::provision::files::{SECRET_MODE, create_private_directory, lock_directory, restrict_directory, write_file};
 
 pub(crate) const IDENTITY_FILE: &str = "identity";
 /// Names the format and its version.

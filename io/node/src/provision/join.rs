@@ -37,6 +37,9 @@ pub struct JoinedPeer {
     pub kind: PeerKind,
     /// Whether the peer is the only one at its site.
     pub is_alone_at_site: bool,
+    /// Whether access lists cover the peer only at a volume's trusted sites.
+    #[serde(skip)]
+    pub is_unattended: bool,
 }
 
 /// Creates the keys of a new peer in `data_directory`, and enrols it with `ticket`.
@@ -120,6 +123,7 @@ pub(crate) fn describe_peer(roster: &Roster, peer: &Peer) -> JoinedPeer {
         site: roster.get_site(peer).name.clone(),
         kind: peer.kind,
         is_alone_at_site: roster.iterate_peers().all(|other| other.site != peer.site || other.id == peer.id),
+        is_unattended: roster.is_unattended(peer),
     }
 }
 

@@ -17,11 +17,13 @@ mod refresh;
 mod schedule;
 mod values;
 
+pub use meshdrive_consensus::membership::Ticket;
 pub use meshdrive_roster::SiteSettings;
 
 pub use self::config::Config;
 pub(crate) use self::config::{LimitScope, TlsListen};
-pub use self::directory::DataDirectory;
+pub use self::directory::{DataDirectory, write_config};
+pub use self::files::write_file;
 pub use self::identity::generate_identity;
 pub use self::initialize::{initialize_cluster, initialize_drive};
 pub use self::join::{JoinedPeer, join_drive, reconnect_peer};

@@ -4,11 +4,12 @@ use std::path::PathBuf;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use meshdrive_core::chunk_store::{ChunkStore, Retention};
 use meshdrive_core::environment::Database;
 use meshdrive_core::ids::ObjectId;
 use meshdrive_core::roster::PeerKind;
 use meshdrive_core::volumes::Scope;
-use meshdrive_store::{ChunkStore, Retention};
+use meshdrive_store::PackStore;
 use tokio::time::sleep;
 
 use super::{DATABASE_FILE, RECOVERY, back_up_pins, read_recovery_cause};
@@ -39,10 +40,10 @@ const DATABASE_SCRUB_INTERVAL: Duration = Duration::from_secs(7 * 24 * 3600);
 /// The status reports a recovery for at least this long after the peer has caught up, so that monitoring sees it.
 const MIN_RECOVERY_REPORT_DURATION: Duration = Duration::from_secs(15);
 
-pub(crate) fn start_maintenance(node: &Arc<Node>) {
+pub(crate) fn start_maintenance(node: &Arc<Node>, store: &Arc<PackStore>) {
     // The start has sealed the pins of an earlier release anew.
     back_up_pins(&node.database);
-    let store = || Arc::downgrade(&node.store);
+    let store = || Arc::downgrade(store);
     match node.directory.config.kind {
         PeerKind::Laptop => {
             tokio::spawn(charge_metadata(store(), node.directory.get_state_directory().join(DATABASE_FILE)));
@@ -59,7 +60,7 @@ pub(crate) fn start_maintenance(node: &Arc<Node>) {
         store.get_usage().retained_bytes
     }));
     tokio::spawn(repeat_check(store(), SCRUB_BYTES_PER_SECOND, |store| async move {
-        scrub_objects(&store, Retention::Pin).await
+        scrub_objects(&*store, Retention::Pin).await
     }));
     tokio::spawn(reread_quarantined_copies(store()));
     tokio::spawn(scrub_database(Arc::downgrade(node)));
@@ -71,14 +72,14 @@ pub(crate) fn start_maintenance(node: &Arc<Node>) {
     }
 }
 
-async fn expire_memory_cache(store: Weak<ChunkStore>) {
+async fn expire_memory_cache(store: Weak<PackStore>) {
     while store.upgrade().inspect(|store| store.clear_memory_cache()).is_some() {
         sleep(LAPTOP_CACHE_LIFETIME).await;
     }
 }
 
 /// Counts the size of the database toward a laptop's cache quota.
-async fn charge_metadata(store: Weak<ChunkStore>, database_path: PathBuf) {
+async fn charge_metadata(store: Weak<PackStore>, database_path: PathBuf) {
     while let Ok(metadata) = database_path.metadata()
         && store.upgrade().inspect(|store| store.charge_metadata(metadata.len())).is_some()
     {
@@ -86,14 +87,14 @@ async fn charge_metadata(store: Weak<ChunkStore>, database_path: PathBuf) {
     }
 }
 
-async fn maintain_disk(store: Weak<ChunkStore>) {
+async fn maintain_disk(store: Weak<PackStore>) {
     while let Some(store) = store.upgrade() {
         store.maintain_disk().await;
         sleep(SPACE_CHECK_INTERVAL).await;
     }
 }
 
-async fn verify_packs(store: Weak<ChunkStore>) {
+async fn verify_packs(store: Weak<PackStore>) {
     while let Some(store) = store.upgrade() {
         store.verify_packs().await;
         drop(store);
@@ -101,7 +102,7 @@ async fn verify_packs(store: Weak<ChunkStore>) {
     }
 }
 
-async fn probe_retained_copies(store: Weak<ChunkStore>) {
+async fn probe_retained_copies(store: Weak<PackStore>) {
     while let Some(store) = store.upgrade() {
         store.probe_retained_copies().await;
         drop(store);
@@ -109,7 +110,7 @@ async fn probe_retained_copies(store: Weak<ChunkStore>) {
     }
 }
 
-async fn reread_quarantined_copies(store: Weak<ChunkStore>) {
+async fn reread_quarantined_copies(store: Weak<PackStore>) {
     while let Some(store) = store.upgrade() {
         store.reread_quarantined_copies().await;
         drop(store);
@@ -119,9 +120,9 @@ async fn reread_quarantined_copies(store: Weak<ChunkStore>) {
 
 /// Runs `check` now and after each pause, unless the store retains nothing. It returns the bytes that it has covered.
 async fn repeat_check<F: Future<Output = u64>>(
-    store: Weak<ChunkStore>,
+    store: Weak<PackStore>,
     bytes_per_second: u64,
-    check: impl Fn(Arc<ChunkStore>) -> F,
+    check: impl Fn(Arc<PackStore>) -> F,
 ) {
     while let Some(store) = store.upgrade() {
         let mut byte_count = 0;
@@ -135,7 +136,7 @@ async fn repeat_check<F: Future<Output = u64>>(
 
 /// Reads the objects with `retention`, which quarantines the corrupt ones. It begins at a random ID, so that a peer that never
 /// runs long enough for all of them still reaches each. Returns their bytes.
-async fn scrub_objects(store: &ChunkStore, retention: Retention) -> u64 {
+async fn scrub_objects(store: &dyn ChunkStore, retention: Retention) -> u64 {
     let start = ObjectId(rand::random());
     let earlier_ids = store.iterate_retained_pages(retention, None).flatten().take_while(|&id| id <= start);
     let (mut byte_count, mut total_bytes) = (0, 0);
@@ -172,7 +173,7 @@ async fn adopt_imported_replicas(node: Arc<Node>) {
 
 async fn finish_recovery(node: Arc<Node>) {
     for retention in [Retention::Pin, Retention::Replica] {
-        scrub_objects(&node.store, retention).await;
+        scrub_objects(&*node.store, retention).await;
     }
     while !has_caught_up(&node, Scope::HashShards) {
         sleep(Duration::from_secs(1)).await;

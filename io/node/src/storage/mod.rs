@@ -10,7 +10,7 @@ use anyhow::ensure;
 use meshdrive_core::environment::{Database, Table};
 use meshdrive_core::interface::Problem;
 use meshdrive_core::roster::PeerKind;
-use meshdrive_store::{ChunkStore, ChunkStoreOptions, OpenError, SqliteDatabase};
+use meshdrive_store::{OpenError, PackStore, PackStoreOptions, SqliteDatabase};
 
 pub(crate) use self::maintenance::start_maintenance;
 use crate::Node;
@@ -28,7 +28,7 @@ const PINS: Table = Table(100);
 /// is discarded, and the rules for an empty disk apply.
 const SALVAGED_TABLES: [Table; 15] = [
     Table(0),
-    ChunkStore::LOCATION_TABLE,
+    PackStore::LOCATION_TABLE,
     Table(60),
     Table(61),
     Table(62),
@@ -44,7 +44,7 @@ const SALVAGED_TABLES: [Table; 15] = [
     meshdrive_drive::UNDONE_SAVES,
 ];
 
-pub(crate) fn open_storage(directory: &DataDirectory) -> anyhow::Result<(Arc<SqliteDatabase>, Arc<ChunkStore>)> {
+pub(crate) fn open_storage(directory: &DataDirectory) -> anyhow::Result<(Arc<SqliteDatabase>, Arc<PackStore>)> {
     // A laptop relies on the kernel's page cache, which costs its process no memory.
     let (database_cache_bytes, memory_cache_bytes) = match directory.config.kind {
         PeerKind::Server => (16 * MEBIBYTE, 32 * MEBIBYTE),
@@ -64,17 +64,17 @@ pub(crate) fn open_storage(directory: &DataDirectory) -> anyhow::Result<(Arc<Sql
             tracing::error!("{error}. Moving it to state/damaged, and catching up from the other peers");
             SqliteDatabase::salvage(&database_path, &SALVAGED_TABLES, |database| {
                 database.put_value(RECOVERY, [], cause);
-                ChunkStore::rebuild_index(&pack_directory, &extra_directories, database)
+                PackStore::rebuild_index(&pack_directory, &extra_directories, database)
             })?;
             SqliteDatabase::open(&database_path, database_cache_bytes)?
         }
         result => result?,
     };
     owner::claim_database(directory, &*database)?;
-    let options = ChunkStoreOptions { cache_quota: directory.config.cache_quota, memory_cache_bytes };
+    let options = PackStoreOptions { cache_quota: directory.config.cache_quota, memory_cache_bytes };
     let open_store = match directory.config.kind {
-        PeerKind::Server => ChunkStore::open_for_replicas,
-        PeerKind::Laptop => ChunkStore::open_on_disks,
+        PeerKind::Server => PackStore::open_for_replicas,
+        PeerKind::Laptop => PackStore::open_on_disks,
     };
     Ok((database.clone(), open_store(&pack_directory, &extra_directories, database, options)?))
 }

@@ -6,16 +6,19 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use jiff::Timestamp;
-use meshdrive_core::environment::{Method, Priority, Request, Table, WriteBatch};
+use meshdrive_core::environment::{Database, Method, Priority, Request, Table, WriteBatch};
 use meshdrive_core::ids::{PeerId, compute_rendezvous_weight};
+use meshdrive_core::interface::PendingWork;
 use meshdrive_core::liveness::Liveness;
 use serde::{Deserialize, Serialize};
 
 use super::Usage;
-use super::report::{Reports, UsageReport, UsageTotals, compute_space, sum_traffic};
+use super::report::{MonthlyTraffic, Reports, UsageReport, UsageTotals, compute_space, sum_traffic};
 
 /// Big-endian peer ID to an entry of [`Reports`].
-pub(super) const REPORTS: Table = Table(108);
+const REPORTS: Table = Table(142);
+/// The same in format 4, whose reports end with the traffic.
+const FORMAT_4_REPORTS: Table = Table(108);
 const COLLECTOR_COUNT: usize = 3;
 const MAX_VERSION_LENGTH: usize = 64;
 /// The reports of 10,000 peers are about 0.5 MB.
@@ -47,6 +50,18 @@ impl Request for ListRequest {
     }
 }
 
+/// Reads the stored reports, and converts those of format 4.
+pub(super) fn load_reports(database: &(dyn Database + 'static)) -> Reports {
+    type Format4Row = (PeerId, i64, (String, u64, u64, u64, MonthlyTraffic));
+    let mut batch = WriteBatch::default();
+    for (key, (peer, time, fields)) in database.iterate_prefix::<Format4Row>(FORMAT_4_REPORTS, Vec::new()) {
+        batch.put(REPORTS, key.clone(), &(peer, time, fields, PendingWork::default()));
+        batch.delete(FORMAT_4_REPORTS, key);
+    }
+    database.write(batch);
+    database.iterate_prefix(REPORTS, Vec::new()).map(|(_, entry)| entry).collect()
+}
+
 impl Usage {
     pub(super) fn serve_requests(self: &Arc<Self>) {
         self.environment.serve(self, async |usage: Arc<Self>, peer, report: UsageReport| {
@@ -61,7 +76,7 @@ impl Usage {
     }
 
     /// Returns the same servers on all peers that agree on which are live.
-    pub(super) fn list_collectors(&self) -> Vec<PeerId> {
+    pub(crate) fn list_collectors(&self) -> Vec<PeerId> {
         let topology = self.roster.get_topology();
         let mut servers: Vec<_> = topology.iterate_servers().map(|server| server.id).collect();
         servers.retain(|&server| self.liveness.is_live(server));

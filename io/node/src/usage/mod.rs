@@ -1,4 +1,4 @@
-//! Each peer's version, disk space and WAN traffic, for `status`, `peer list`, `df` and the roster's capacities.
+//! Each peer's version, disk space, pending work and WAN traffic, for `status`, `peer list`, `df` and the roster's capacities.
 //!
 //! Every peer reports to the same 3 servers, the collectors, so a total takes one request. journal/usage-reports.md
 //! has the alternatives.
@@ -13,18 +13,19 @@ use std::time::Duration;
 use futures::future::join_all;
 use jiff::Timestamp;
 use meshdrive_blocks::transfer::BlockService;
+use meshdrive_core::chunk_store::ChunkStore;
 use meshdrive_core::environment::{Environment, Table};
 use meshdrive_drive::Services;
 use meshdrive_metadata::gossip::ServerLiveness;
 use meshdrive_net::Network;
 use meshdrive_roster::RosterStore;
-use meshdrive_store::ChunkStore;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
-use self::collector::{REPORTS, TotalsRequest};
+use self::collector::{TotalsRequest, load_reports};
 pub(crate) use self::report::UsageTotals;
 use self::report::{MonthlyTraffic, Reports, UsageReport};
+use crate::syncs::SyncReports;
 
 /// Has one row, this peer's [`MonthlyTraffic`].
 pub(crate) const OWN_TRAFFIC: Table = Table(107);
@@ -43,9 +44,10 @@ pub(crate) struct Usage {
     environment: Environment,
     roster: Arc<RosterStore>,
     liveness: Arc<ServerLiveness>,
-    store: Arc<ChunkStore>,
+    store: Arc<dyn ChunkStore>,
     block_service: Arc<BlockService>,
     network: Arc<Network>,
+    sync_reports: Arc<SyncReports>,
     own_traffic: Mutex<MonthlyTraffic>,
     reports: Mutex<Reports>,
     /// The last totals that arrived, and the earliest time of the next request.
@@ -53,7 +55,7 @@ pub(crate) struct Usage {
 }
 
 impl Usage {
-    pub(crate) fn start(services: &Services, network: Arc<Network>) -> Arc<Self> {
+    pub(crate) fn start(services: &Services, network: Arc<Network>, sync_reports: Arc<SyncReports>) -> Arc<Self> {
         let database = &services.environment.database;
         let usage = Arc::new(Self {
             environment: services.environment.clone(),
@@ -62,8 +64,9 @@ impl Usage {
             store: services.store.clone(),
             block_service: services.block_service.clone(),
             network,
+            sync_reports,
             own_traffic: Mutex::new(database.get_value(OWN_TRAFFIC, &[]).unwrap_or_default()),
-            reports: Mutex::new(database.iterate_prefix(REPORTS, Vec::new()).map(|(_, entry)| entry).collect()),
+            reports: Mutex::new(load_reports(&**database)),
             totals: (None, Instant::now()).into(),
         });
         usage.serve_requests();
@@ -99,9 +102,15 @@ impl Usage {
             false => (LAPTOP_REPORT_INTERVAL, (START_DELAY_PER_PEER * peer_count).mul_f64(rand::random())),
         };
         let (mut due_time, mut informed_collectors) = (Instant::now() + start_delay, Vec::new());
+        let (mut reported_work, mut sampled_work) = Default::default();
         loop {
             sleep(SAMPLE_INTERVAL).await;
             self.sample_traffic();
+            // An ordinary save is pending for less than two samples, and causes no report.
+            let previous_work = std::mem::replace(&mut sampled_work, self.sync_reports.sum_pending_work());
+            if ![sampled_work, previous_work].contains(&reported_work) {
+                due_time = due_time.min(Instant::now());
+            }
             // A new collector has no free space to report until it has heard from all servers.
             if Instant::now() < due_time && (!is_server || self.list_collectors() == informed_collectors) {
                 continue;
@@ -114,6 +123,7 @@ impl Usage {
             let calls = collectors.iter().map(|&collector| self.environment.call(collector, &report, REPORT_TIMEOUT));
             if join_all(calls).await.iter().any(Result::is_ok) {
                 self.store_traffic();
+                reported_work = report.pending_work;
                 (due_time, informed_collectors) = (Instant::now() + interval, collectors);
             }
         }
@@ -127,6 +137,7 @@ impl Usage {
             retained_bytes: disk.retained_bytes,
             available_bytes: disk.available_bytes,
             wan_traffic: self.sample_traffic(),
+            pending_work: self.sync_reports.sum_pending_work(),
         }
     }
 

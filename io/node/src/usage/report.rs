@@ -6,7 +6,7 @@ use jiff::Timestamp;
 use jiff::tz::TimeZone;
 use meshdrive_core::content::REPLICA_COUNT;
 use meshdrive_core::ids::{PeerId, SiteId};
-use meshdrive_core::interface::DriveSpace;
+use meshdrive_core::interface::{DriveSpace, PendingWork};
 use meshdrive_core::roster::Peer;
 use meshdrive_net::Traffic;
 use serde::{Deserialize, Serialize};
@@ -41,6 +41,7 @@ pub(crate) struct UsageReport {
     pub(super) retained_bytes: u64,
     pub(super) available_bytes: u64,
     pub(super) wan_traffic: MonthlyTraffic,
+    pub(crate) pending_work: PendingWork,
 }
 
 /// The last report of each peer, with the time of its arrival in seconds since 1970.

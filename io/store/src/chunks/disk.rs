@@ -6,8 +6,8 @@ use std::io::{self, Write};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use meshdrive_core::chunk_store::{DiskHealth, SLOW_SYNC_LATENCY};
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 
 use super::pack_directory::{PackDirectory, PackId};
 
@@ -21,47 +21,9 @@ const BALLAST_FILE: &str = "chunks-ballast";
 const PROBE_FILE: &str = "chunks-probe";
 /// A disk is as slow as the fastest of this many consecutive syncs, so that one long sync means nothing.
 const SYNC_SAMPLE_COUNT: usize = 3;
-const SLOW_SYNC_LATENCY: Duration = Duration::from_millis(500);
 /// How long a sync time and an I/O error stay in [`DiskHealth`].
 const SAMPLE_LIFETIME: Duration = Duration::from_secs(60);
 const MIN_LOG_INTERVAL: Duration = Duration::from_secs(10);
-
-/// The state of the disk of one peer.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct DiskHealth {
-    /// The space that is kept for metadata, reads and compaction.
-    pub reserve_bytes: u64,
-    /// The bytes of replicas and pins.
-    pub retained_bytes: u64,
-    /// The further bytes that can be retained, if the cache is evicted.
-    pub available_bytes: u64,
-    /// The shortest of the last three syncs.
-    pub sync_latency: Duration,
-    /// Whether a read, write or sync of a pack failed in the last minute, other than for lack of space.
-    pub has_io_errors: bool,
-}
-
-impl DiskHealth {
-    /// Returns whether syncs take so long that saves should avoid this disk.
-    pub fn is_slow(&self) -> bool {
-        self.sync_latency >= SLOW_SYNC_LATENCY
-    }
-
-    /// Returns whether 80% of the space that replicas and pins can have is used, or less than the reserve is left.
-    pub fn is_nearly_full(&self) -> bool {
-        self.available_bytes < (self.retained_bytes / 4).max(self.reserve_bytes)
-    }
-
-    /// Returns whether so little space is left that ordinary saves are refused.
-    pub fn is_full(&self) -> bool {
-        self.available_bytes < self.reserve_bytes / 8
-    }
-
-    /// Returns whether the disk is nearly full, slow or failing.
-    pub fn is_impaired(&self) -> bool {
-        self.is_nearly_full() || self.is_slow() || self.has_io_errors
-    }
-}
 
 pub(super) fn compute_reserve(total_bytes: u64) -> u64 {
     (total_bytes / RESERVE_DIVISOR).min(MAX_RESERVE_BYTES)

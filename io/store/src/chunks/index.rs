@@ -4,14 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 
+use meshdrive_core::chunk_store::{Retention, Usage};
 use meshdrive_core::environment::{Database, Table, WriteBatch};
 use meshdrive_core::ids::ObjectId;
 use serde::{Deserialize, Serialize};
 
 use super::member_lists::MemberLists;
-use super::pack_directory::PackId;
-use super::pack_files::Extent;
-use super::{Retention, Usage};
+use super::pack_directory::{Extent, PackId};
 
 /// Object ID to [`Location`].
 pub(super) const LOCATIONS: Table = Table(50);
@@ -323,7 +322,7 @@ impl Index {
                 batch.delete(QUARANTINED_LOCATIONS, id.0);
                 pack.quarantined_count -= 1;
             }
-            *pack.statistics.usage.get_counter(old) -= old.extent.length;
+            *get_counter(&mut pack.statistics.usage, old) -= old.extent.length;
             if old.is_retained() && new.is_some_and(|new| new.extent != old.extent) {
                 pack.last_relocation = retention_change_count;
             }
@@ -343,7 +342,7 @@ impl Index {
                 self.unrecorded_packs.insert(new.extent.pack);
             }
             let statistics = &mut self.get_pack(new.extent.pack).statistics;
-            *statistics.usage.get_counter(new) += new.extent.length;
+            *get_counter(&mut statistics.usage, new) += new.extent.length;
             statistics.was_retained |= new.is_retained();
             batch.put(PACKS, new.extent.pack.to_be_bytes(), &(new.extent.pack, *statistics));
         }
@@ -361,8 +360,6 @@ impl Index {
     }
 }
 
-impl Usage {
-    fn get_counter(&mut self, location: Location) -> &mut u64 {
-        if location.is_retained() { &mut self.retained_bytes } else { &mut self.cached_bytes }
-    }
+fn get_counter(usage: &mut Usage, location: Location) -> &mut u64 {
+    if location.is_retained() { &mut usage.retained_bytes } else { &mut usage.cached_bytes }
 }

@@ -9,8 +9,7 @@ use std::path::{Path, PathBuf};
 
 use meshdrive_core::ids::ObjectId;
 
-use super::pack_directory::PackId;
-use super::pack_files::Extent;
+use super::pack_directory::{Extent, PackId};
 
 /// An object ID, an offset and a length.
 const RECORD_BYTES: usize = 48;

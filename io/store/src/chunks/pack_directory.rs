@@ -6,6 +6,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use meshdrive_platform::{FileExt, get_path_status, sync_directory};
+use serde::{Deserialize, Serialize};
 
 use crate::blocking::run_disk_call;
 use crate::directory::create_durable_directory;
@@ -126,4 +127,12 @@ impl PackDescriptor for File {
     fn sync_writes(&self) -> io::Result<()> {
         self.sync_data()
     }
+}
+
+/// The bytes of one object within a pack.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Extent {
+    pub pack: PackId,
+    pub offset: u64,
+    pub length: u64,
 }

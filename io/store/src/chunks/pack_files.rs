@@ -7,23 +7,13 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use hashlink::LruCache;
 use meshdrive_core::disk_mutex::DiskMutex;
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 
 use super::job_queue::{IoMode, JobQueue};
 use super::member_lists::MemberLists;
-use super::pack_directory::{PackDescriptor, PackDirectory};
-use crate::chunks::pack_directory::PackId;
+use super::pack_directory::{Extent, PackDescriptor, PackDirectory, PackId};
 
 /// Descriptors kept open between operations. Those of an upload of 2 GiB stay open until its sync.
 const MAX_IDLE_FILES: usize = 160;
-
-/// The bytes of one object within a pack.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Extent {
-    pub pack: PackId,
-    pub offset: u64,
-    pub length: u64,
-}
 
 pub(super) struct PackFile {
     sync_queue: JobQueue,

@@ -13,6 +13,7 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use event_listener::Event;
+use meshdrive_core::chunk_store::{ProtectionCounts, Usage};
 use meshdrive_core::disk_mutex::DiskMutex;
 use meshdrive_core::environment::{Database, StorageError};
 use meshdrive_core::ids::ObjectId;
@@ -20,14 +21,12 @@ use meshdrive_platform::is_transient_error;
 use parking_lot::Mutex;
 
 use self::reclamation::Reclaimer;
-use super::Usage;
 use super::buffer::ObjectBuffer;
 use super::disk::Disk;
 use super::index::{Index, LOCATIONS, Location, Pack, WriteClass};
 use super::job_queue::{IoMode, JobQueue};
-use super::pack_directory::PackId;
-use super::pack_files::{Extent, PackFile, PackFiles};
-use super::protection::ProtectionCounts;
+use super::pack_directory::{Extent, PackId};
+use super::pack_files::{PackFile, PackFiles};
 use crate::blocking::run_disk_call;
 use crate::byte_cache::ByteCache;
 use crate::error::convert_io_error;

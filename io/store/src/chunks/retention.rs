@@ -4,15 +4,15 @@ use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
+use meshdrive_core::chunk_store::{Protection, Retention};
 use meshdrive_core::environment::StorageError;
 use meshdrive_core::ids::ObjectId;
 
+use super::MAX_INLINE_WRITE_BYTES;
 use super::index::{Index, Location, WriteClass};
-use super::pack_directory::PackId;
-use super::pack_files::Extent;
+use super::pack_directory::{Extent, PackId};
 use super::packs::reclamation::is_dense;
 use super::packs::{ObjectCopy, Packs};
-use super::{ChunkStore, MAX_INLINE_WRITE_BYTES, Protection, Retention};
 use crate::blocking::run_disk_call;
 use crate::error::convert_io_error;
 
@@ -32,25 +32,21 @@ fn choose_durable_class(byte_count: u64) -> WriteClass {
     if byte_count >= BULK_BYTES { WriteClass::BulkDurable } else { WriteClass::SmallDurable }
 }
 
-impl ChunkStore {
-    /// Syncs the pack of the cache entry `id` if that is large and takes no more objects, or is for retained ones.
-    ///
-    /// The disk then writes a long upload while it arrives, and [`ChunkStore::retain`] has little left to sync.
+impl Packs {
+    /// See [`meshdrive_core::chunk_store::ChunkStore::write_back_pack`].
     pub async fn write_back_pack(&self, id: ObjectId) {
-        let Some(Location { extent, .. }) = self.packs.find_location(id) else { return };
+        let Some(Location { extent, .. }) = self.find_location(id) else { return };
         let is_due = |index: &Index| {
             index.is_open_for(WriteClass::BulkDurable, extent.pack)
                 || (extent.offset >= BULK_BYTES && index.is_sealed(extent.pack))
         };
-        let is_due = is_due(&self.packs.index.lock());
-        if is_due && let Ok(file) = run_disk_call(|| self.packs.files.open_pack(extent.pack, false)) {
+        let is_due = is_due(&self.index.lock());
+        if is_due && let Ok(file) = run_disk_call(|| self.files.open_pack(extent.pack, false)) {
             // The descriptor reports a failure to the next sync too, and a later descriptor's copies are read back.
             file.sync().await.ok();
         }
     }
-}
 
-impl Packs {
     pub async fn retain_objects(
         self: &Arc<Self>,
         retention: Retention,

@@ -4,12 +4,10 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use meshdrive_core::chunk_store::{Protection, ProtectionCounts};
 use meshdrive_core::environment::{Database, Table, WriteBatch};
 use meshdrive_core::ids::ObjectId;
 use parking_lot::Mutex;
-
-use super::ChunkStore;
-use super::protection::{Protection, ProtectionCounts};
 
 /// The key is an upload's ID and an object's. The value repeats both.
 const PROTECTED_OBJECTS: Table = Table(57);
@@ -26,32 +24,26 @@ impl UploadProtections {
         }
         Self(Mutex::new(protections))
     }
-}
 
-impl ChunkStore {
-    /// Returns the protection of `upload_id`, which lasts until [`Self::release_upload`].
-    pub fn protect_upload(&self, upload_id: u64) -> Arc<Protection> {
-        self.upload_protections.0.lock().entry(upload_id).or_insert_with(|| Arc::new(self.protect([]))).clone()
+    pub(super) fn protect_upload(&self, upload_id: u64, counts: &ProtectionCounts) -> Arc<Protection> {
+        self.0.lock().entry(upload_id).or_insert_with(|| Arc::new(Protection::new(counts, []))).clone()
     }
 
-    /// Makes the protection of `upload_id` cover `id` after a restart too. It does not sync.
-    pub fn store_upload_protection(&self, upload_id: u64, id: ObjectId) {
-        let protections = self.upload_protections.0.lock();
+    pub(super) fn store_protection(&self, database: &(dyn Database + 'static), upload_id: u64, id: ObjectId) {
+        let protections = self.0.lock();
         if protections.contains_key(&upload_id) {
             let key = [&upload_id.to_be_bytes()[..], &id.0].concat();
-            self.packs.database.put_value(PROTECTED_OBJECTS, key, &(upload_id, id));
+            database.put_value(PROTECTED_OBJECTS, key, &(upload_id, id));
         }
     }
 
-    /// Returns the uploads that have a protection, in ascending order.
-    pub fn list_protected_uploads(&self) -> Vec<u64> {
-        self.upload_protections.0.lock().keys().copied().collect()
+    pub(super) fn list_uploads(&self) -> Vec<u64> {
+        self.0.lock().keys().copied().collect()
     }
 
-    /// Ends the protection of `upload_id`.
-    pub fn release_upload(&self, upload_id: u64) {
-        self.upload_protections.0.lock().remove(&upload_id);
-        let (database, mut batch) = (&self.packs.database, WriteBatch::default());
+    pub(super) fn release_upload(&self, database: &(dyn Database + 'static), upload_id: u64) {
+        self.0.lock().remove(&upload_id);
+        let mut batch = WriteBatch::default();
         for (key, _) in database.iterate_prefix::<(u64, ObjectId)>(PROTECTED_OBJECTS, upload_id.to_be_bytes().into()) {
             batch.delete(PROTECTED_OBJECTS, key);
         }

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use futures::future::join_all;
 use futures::{StreamExt, stream};
+use meshdrive_core::chunk_store::Retention;
 use meshdrive_core::content::{Holder, StripeSet, TreeRoot};
 use meshdrive_core::content_tree::ContentError;
 use meshdrive_core::entry::Entry;
@@ -14,7 +15,6 @@ use meshdrive_core::environment::Environment;
 use meshdrive_core::ids::FileKey;
 use meshdrive_core::record::Record;
 use meshdrive_core::volumes::Scope;
-use meshdrive_store::Retention;
 
 use crate::repair::passes::POLL_INTERVAL;
 use crate::repair::{PAGE_LENGTH, Repair, STEP_TIMEOUT};
@@ -139,7 +139,7 @@ impl Repair {
             return Ok(());
         }
         // Without all index pages, this server was no holder of the tree.
-        let Ok(objects) = TreeWalk::new(root, None).list_objects(&self.store).await else { return Ok(()) };
+        let Ok(objects) = TreeWalk::new(root, None).list_objects(&*self.store).await else { return Ok(()) };
         self.store.verify_objects(&Vec::from_iter(objects.iter().map(|object| object.id))).await;
         let missing = objects.iter().filter(|object| !self.store.is_retained(Retention::Replica, object.id));
         let stripes = missing.fold(u64::MAX, |stripes, object| stripes & !(1 << StripeSet::get_stripe(object.id)));

@@ -80,7 +80,14 @@ impl Baseline {
         if *view != *self.view {
             return self.changed_files.insert(file_key);
         }
-        for holder in holders.iter().filter(|holder| view.is_confirmed(holder)) {
+        // An absent holder still counts as a second site, so its loss must start a full pass.
+        let confirmed = Vec::from_iter(holders.iter().copied().filter(|holder| view.is_confirmed(holder)));
+        let needs_absent_holder = view.lacks_sites(file_key, &confirmed)
+            || view.get_home(file_key).is_some_and(|home| view.is_single_site(home, &confirmed));
+        let is_counted = |holder: &&Holder| {
+            view.is_confirmed(holder) || needs_absent_holder && view.servers.contains_key(&holder.peer)
+        };
+        for holder in holders.iter().filter(is_counted) {
             let others: Vec<_> = holders.iter().filter(|other| other.peer != holder.peer).copied().collect();
             self.servers.entry(holder.peer).or_default().dependent_count +=
                 u64::from(view.lacks_replicas(&others, ServerView::is_confirmed));

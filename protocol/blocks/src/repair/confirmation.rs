@@ -55,7 +55,7 @@ impl Repair {
             self.adopt_tree(file_key, root).await.ok();
         }
         if self.store.has_unverified_packs()
-            && let Ok(objects) = TreeWalk::new(root, None).list_objects(&self.store).await
+            && let Ok(objects) = TreeWalk::new(root, None).list_objects(&*self.store).await
         {
             self.store.verify_objects(&Vec::from_iter(objects.iter().map(|object| object.id))).await;
         }

@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 
 use meshdrive_consensus::membership::{create_problem, format_peer_names};
+use meshdrive_core::chunk_store::DiskHealth;
 use meshdrive_core::ids::PeerId;
 use meshdrive_core::interface::Problem;
 use meshdrive_core::roster::Roster;
-use meshdrive_store::DiskHealth;
 
 const SPACE_REMEDY: &str =
     "Enlarge the disk, remove pins or add servers. Deleted files free their space after the retention period.";

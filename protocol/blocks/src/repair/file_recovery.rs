@@ -48,15 +48,36 @@ impl Request for PlanRequest {
     type Reply = Result<RollbackPage, String>;
 }
 
+/// Asks for the version of one file that the plan restores.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct RestoredVersionRequest(FileKey);
+
+impl Request for RestoredVersionRequest {
+    const METHOD: Method = Method::FIND_RESTORED_VERSION;
+    type Reply = Result<Option<Entry>, String>;
+}
+
 impl Repair {
     /// Has the nearest server plan the rollbacks of the files after `cursor`.
     pub async fn fetch_rollbacks(&self, cursor: Option<FileKey>) -> Result<RollbackPage, String> {
         if self.list_recovered_shards().is_empty() {
             return Ok(RollbackPage::default());
         }
+        self.call_planner(&PlanRequest(cursor)).await?
+    }
+
+    /// Returns the version that the rollback of `file_key` restores, if one is due.
+    pub async fn fetch_restored_version(&self, file_key: FileKey) -> Result<Option<Entry>, String> {
+        if !self.list_recovered_shards().contains(&self.roster.get_roster().get_directory_shard(file_key.directory)) {
+            return Ok(None);
+        }
+        self.call_planner(&RestoredVersionRequest(file_key)).await?
+    }
+
+    async fn call_planner<R: Request + Sync>(&self, request: &R) -> Result<R::Reply, String> {
         let server = self.find_nearest_server().ok_or("no server is reachable")?;
-        let reply = self.environment.call_while_live(&*self.liveness, server, &PlanRequest(cursor), PLAN_TIMEOUT).await;
-        reply.map_err(|error| error.to_string())?
+        let reply = self.environment.call_while_live(&*self.liveness, server, request, PLAN_TIMEOUT).await;
+        reply.map_err(|error| error.to_string())
     }
 
     /// Returns the shards of the homes that a recovery has given new acceptors.
@@ -71,25 +92,41 @@ impl Repair {
         _: PeerId,
         PlanRequest(cursor): PlanRequest,
     ) -> Result<RollbackPage, String> {
-        let (roster, view) = (self.roster.get_roster(), self.build_view());
+        let roster = self.roster.get_roster();
         let cursor_shard = cursor.map(|file_key| roster.get_directory_shard(file_key.directory));
         for shard in self.list_recovered_shards().into_iter().filter(|&shard| Some(shard) >= cursor_shard) {
-            if !self.heads.is_verified(shard) {
-                return Err(format!("the servers have not merged their records of shard {shard} yet"));
-            }
+            self.check_merged(shard)?;
             let after = cursor.filter(|_| Some(shard) == cursor_shard).map(LogId::File);
             let heads = self.heads.list_shard(shard, after, PAGE_LENGTH);
             let mut file_keys = Vec::from_iter(heads.iter().filter_map(|head| head.get_file_key()));
             let Some(&last_key) = file_keys.last() else { continue };
             file_keys.retain(|file_key| !file_key.is_internal());
-            // A server that is down may have a newer version than the others.
-            let servers = Vec::from_iter(view.servers.keys().copied());
-            let is_final = |entry: &Entry| !roster.predates_lossy_recovery(entry);
-            let selection = self.select_continuable_versions(&file_keys, &servers, is_final).await;
-            let selection = selection.ok_or("a server does not answer, or a move or file set is not settled yet")?;
-            return Ok(RollbackPage { groups: self.group_rollbacks(selection), next_cursor: Some(last_key) });
+            return Ok(RollbackPage { groups: self.plan_rollbacks(&file_keys).await?, next_cursor: Some(last_key) });
         }
         Ok(RollbackPage::default())
+    }
+
+    pub(crate) async fn handle_restored_version_request(
+        self: Arc<Self>,
+        _: PeerId,
+        RestoredVersionRequest(file_key): RestoredVersionRequest,
+    ) -> Result<Option<Entry>, String> {
+        self.check_merged(self.roster.get_roster().get_directory_shard(file_key.directory))?;
+        let mut rollbacks = self.plan_rollbacks(&[file_key]).await?.into_iter().flatten();
+        Ok(rollbacks.find(|rollback| rollback.file_key == file_key).and_then(|rollback| rollback.restored))
+    }
+
+    fn check_merged(&self, shard: ShardId) -> Result<(), String> {
+        let is_merged = self.heads.is_verified(shard);
+        is_merged.then_some(()).ok_or_else(|| format!("the servers have not merged their records of shard {shard} yet"))
+    }
+
+    async fn plan_rollbacks(&self, file_keys: &[FileKey]) -> Result<Vec<Vec<Rollback>>, String> {
+        // A server that is down may have a newer version than the others.
+        let (roster, servers) = (self.roster.get_roster(), Vec::from_iter(self.build_view().servers.keys().copied()));
+        let is_final = |entry: &Entry| !roster.predates_lossy_recovery(entry);
+        let selection = self.select_continuable_versions(file_keys, &servers, is_final).await;
+        Ok(self.group_rollbacks(selection.ok_or("a server does not answer, or a move or file set is not settled yet")?))
     }
 
     /// Omits the groups in which all files are lost and have no earlier version, since a peer's cache may still have those.

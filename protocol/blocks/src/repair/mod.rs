@@ -47,13 +47,13 @@ use std::time::Duration;
 
 use meshdrive_consensus::heads::HeadStore;
 use meshdrive_consensus::paxos::Consensus;
+use meshdrive_core::chunk_store::ChunkStore;
 use meshdrive_core::disk_mutex::DiskMutex;
 use meshdrive_core::environment::Environment;
 use meshdrive_core::ids::{FileKey, PeerId};
 use meshdrive_core::liveness::Liveness;
 use meshdrive_core::roster::PeerKind;
 use meshdrive_roster::RosterStore;
-use meshdrive_store::ChunkStore;
 use parking_lot::Mutex;
 
 pub use self::file_recovery::{Rollback, RollbackPage};
@@ -75,7 +75,7 @@ pub struct Repair {
     consensus: Arc<Consensus>,
     liveness: Arc<dyn Liveness>,
     block_service: Arc<BlockService>,
-    store: Arc<ChunkStore>,
+    store: Arc<dyn ChunkStore>,
     retention_states: retention_states::RetentionStateTable,
     views: DiskMutex<server_view::ViewState>,
     replica_reports: replica_reports::ReplicaReports,
@@ -108,7 +108,7 @@ impl Repair {
         consensus: Arc<Consensus>,
         liveness: Arc<dyn Liveness>,
         block_service: Arc<BlockService>,
-        store: Arc<ChunkStore>,
+        store: Arc<dyn ChunkStore>,
     ) -> Arc<Self> {
         let retention_states = retention_states::RetentionStateTable::open(environment.clone());
         let copy_queue = copy_queue::CopyQueue::new(environment.clone(), roster.get_roster().chunk_size);
@@ -154,6 +154,7 @@ impl Repair {
             repair.environment.serve(&repair, Self::handle_retained_bytes_request);
             repair.environment.serve(&repair, Self::handle_versions_request);
             repair.environment.serve(&repair, Self::handle_plan_request);
+            repair.environment.serve(&repair, Self::handle_restored_version_request);
             repair.serve_replica_reports();
             repair.serve_laptop_reports();
             let observer = Arc::downgrade(&repair);

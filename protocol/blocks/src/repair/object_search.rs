@@ -8,12 +8,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
+use meshdrive_core::chunk_store::Retention;
 use meshdrive_core::content::{REPLICA_COUNT, TreeRoot};
 use meshdrive_core::content_tree::list_children;
 use meshdrive_core::environment::{Method, Request};
 use meshdrive_core::ids::{FileKey, ObjectId, PeerId};
 use meshdrive_core::roster::Role;
-use meshdrive_store::Retention;
 use serde::{Deserialize, Serialize};
 
 use crate::repair::{PAGE_LENGTH, Repair};

@@ -5,12 +5,14 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use event_listener::Event;
 use meshdrive_core::content::{Holder, StripeSet};
 use meshdrive_core::content_tree::ContentError;
 use meshdrive_core::entry::Entry;
+use meshdrive_core::environment::wait_until;
 use meshdrive_core::ids::{FileKey, PeerId};
 use meshdrive_core::record::LogId;
 use parking_lot::Mutex;
@@ -26,6 +28,8 @@ use crate::transfer::{Assignment, Placement, SizeClass, TreeWalk};
 
 /// The push of a small save arrives within this time, and its objects then need not be sent again.
 const PUSH_DELAY: Duration = Duration::from_millis(100);
+/// The longest wait of a report for the queue to have the earlier saves.
+const FLUSH_TIMEOUT: Duration = Duration::from_millis(500);
 /// The pause after a failed copy.
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// Each server that refuses a tree may have been sent all of it.
@@ -35,12 +39,15 @@ const MAX_REFUSAL_COUNT: usize = 3;
 #[derive(Default)]
 pub(crate) struct FileInbox {
     files: Mutex<FileSet>,
+    /// The calls of [`Self::add_file`] so far.
+    added_count: AtomicU64,
     wakeups: Notify,
 }
 
 impl FileInbox {
     fn add_file(&self, file_key: FileKey) {
         self.files.lock().insert(file_key);
+        self.added_count.fetch_add(1, Ordering::SeqCst);
         self.wakeups.notify_one();
     }
 
@@ -54,8 +61,22 @@ pub(crate) struct OffSiteCopies {
     pub queue: Mutex<OffSiteQueue>,
     /// The changed files of the homes at this site.
     local_files: FileInbox,
-    /// Those of other homes.
+    /// The `added_count` of `local_files` up to which `queue` has them.
+    examined_count: AtomicU64,
+    examinations: Event,
+    /// The changed files of other homes.
     pub remote_files: FileInbox,
+}
+
+impl OffSiteCopies {
+    pub fn count_reported_files(&self) -> u64 {
+        self.local_files.added_count.load(Ordering::SeqCst)
+    }
+
+    /// Returns whether the queue has each version that this server sends among the first `reported_count` reported files.
+    pub fn has_queued_files(&self, reported_count: u64) -> bool {
+        self.examined_count.load(Ordering::SeqCst) >= reported_count && !self.queue.lock().has_overflowed()
+    }
 }
 
 impl Repair {
@@ -97,14 +118,23 @@ impl Repair {
         evaluated.match_head(Some(&**head)).then(|| (evaluated, entry.clone()))
     }
 
+    /// Waits briefly until the queue reflects the files that were reported before this call, and returns whether it does.
+    pub(crate) async fn flush_off_site_queue(&self) -> bool {
+        let (copies, count) = (&self.off_site_copies, self.off_site_copies.count_reported_files());
+        let is_examined = || copies.examined_count.load(Ordering::SeqCst) >= count;
+        let examination = wait_until(&copies.examinations, || is_examined().then_some(()));
+        is_examined() || self.environment.run_with_timeout(FLUSH_TIMEOUT, examination).await.is_ok()
+    }
+
     pub(crate) async fn send_off_site_copies(self: Arc<Self>) {
-        let OffSiteCopies { queue, local_files, .. } = &self.off_site_copies;
+        let OffSiteCopies { queue, local_files, examined_count, examinations, .. } = &self.off_site_copies;
         loop {
             if queue.lock().is_empty() {
                 local_files.wait_for_wakeup().await;
             } else {
                 self.environment.run_with_timeout(POLL_INTERVAL, local_files.wait_for_wakeup()).await.ok();
             }
+            let reported_count = self.off_site_copies.count_reported_files();
             let file_keys = self.take_home_files(local_files);
             if !file_keys.is_empty() {
                 self.environment.sleep(PUSH_DELAY).await;
@@ -117,6 +147,8 @@ impl Repair {
             }
             let has_overflowed = queue.lock().take_overflow();
             self.replica_reports.late_save_count.fetch_add(has_overflowed.into(), Ordering::SeqCst);
+            examined_count.store(reported_count, Ordering::SeqCst);
+            examinations.notify(usize::MAX);
             while view.has_several_sites && self.spawn_next_copy() {}
         }
     }
@@ -146,12 +178,12 @@ impl Repair {
             return Some(version);
         }
         let known_root = queue.lock().get_copied_tree(file_key).map(|(_, tree)| tree).filter(|&tree| tree != root);
-        let objects = TreeWalk::new(root, known_root).list_objects(&self.store).await.unwrap_or_else(|_| vec![root]);
+        let objects = TreeWalk::new(root, known_root).list_objects(&*self.store).await.unwrap_or_else(|_| vec![root]);
         let byte_count = self.block_service.estimate_length(objects.iter().map(|object| object.id));
         // The other site probably has the content of a moved file, and its reply corrects a wrong guess.
         let class =
             if entry.transaction.is_some() { SizeClass::Short } else { SizeClass::from_length(byte_count as usize) };
-        let drive_key = self.roster.get_drive_key(entry.manifest.key_version);
+        let drive_key = self.roster.get_manifest_key(file_key.directory, entry.manifest.key_version);
         let manifest = drive_key.and_then(|key| entry.manifest.open(&key, (file_key, entry.version)).ok());
         let now_ns = self.environment.runtime.get_wall_time_ns();
         Some(QueuedVersion { root, byte_count, class, saved_ns: manifest.map_or(now_ns, |it| it.saved_ns.min(now_ns)) })

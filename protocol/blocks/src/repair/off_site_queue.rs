@@ -71,6 +71,11 @@ impl OffSiteQueue {
         self.files.is_empty()
     }
 
+    /// Returns whether files were left out.
+    pub fn has_overflowed(&self) -> bool {
+        self.has_overflowed
+    }
+
     /// Returns whether files were left out that fit now.
     pub fn take_overflow(&mut self) -> bool {
         self.is_empty() && std::mem::take(&mut self.has_overflowed)

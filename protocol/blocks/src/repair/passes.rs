@@ -178,8 +178,9 @@ impl Repair {
             let pause = ((end_time - start_time) * PAUSE_FACTOR).min(MAX_PAUSE_PER_PAGE * page_count as u32);
             pause_end_time = end_time + if is_urgent { Duration::ZERO } else { pause };
             next_pass_time = next_full_pass_time.min(end_time + delay);
+            let reported_file_count = self.off_site_copies.count_reported_files();
             *self.replica_reports.last_pass.lock() =
-                Some(CompletedPass { view: view.clone(), late_save_count, report });
+                Some(CompletedPass { view: view.clone(), late_save_count, reported_file_count, report });
             (last_view, last_late_save_count) = (Some(view), late_save_count);
             if let Some(mut baseline) = pass.baseline.map(Mutex::into_inner) {
                 (baseline.end_uptime, baseline.page_count) = (self.retention_states.get_uptime(), full_page_count);
@@ -215,6 +216,16 @@ impl Repair {
         let pages = stream::iter(references.flatten()).boxed().chunks(PAGE_LENGTH).inspect(|_| page_count += 1);
         pages.for_each_concurrent(CONCURRENT_PAGES, |page| self.process_page(page, false, pass)).await;
         page_count
+    }
+
+    /// Processes the files whose surplus is due. It runs between passes, which write the same retention states.
+    async fn release_due_surplus(&self) {
+        let surplus_files = self.take_due_surplus();
+        if !surplus_files.is_empty() {
+            self.process_files(surplus_files.keys().copied().collect(), &Pass { surplus_files, ..Pass::default() })
+                .await;
+        }
+        self.sweep_if_due().await;
     }
 
     pub(crate) fn iterate_file_pages(&self, file_key: FileKey) -> impl Iterator<Item = Vec<ReplicaReference>> {
@@ -446,7 +457,12 @@ impl Repair {
                 || !evaluated.is_newest && self.predates_home_recovery(file_key, evaluated.state.version));
         let has_deficit =
             view.has_deficit(file_key, holders) && !is_lost && !evaluated.state.has_expired_elsewhere(view);
-        report.under_replicated_count += u64::from(has_deficit);
+        // A sender that still counts the released copy does not report the version.
+        let has_lost_off_site_copy = home.is_some_and(|home| !home.is_local)
+            && !is_lost
+            && self.block_service.is_monitoring(&evaluated.reference)
+            && view.lacks_off_site_copy(evaluated, holders);
+        report.under_replicated_count += u64::from(has_deficit || has_lost_off_site_copy);
         if let Some(volume) = file_key.directory.get_volume_id().filter(|_| home.is_some() && has_deficit) {
             *report.incomplete_counts.entry(volume).or_default() += u64::from(view.lacks_sites(file_key, holders));
         }

@@ -197,7 +197,7 @@ impl Repair {
         let references = self.load_stable_references(file_key, references, view)?;
         let (mut lengths, first_root) = (BTreeMap::new(), references[0].reference.root);
         for EvaluatedReference { reference, .. } in &references {
-            let objects = TreeWalk::new(reference.root, None).list_objects(&self.store).await.ok()?;
+            let objects = TreeWalk::new(reference.root, None).list_objects(&*self.store).await.ok()?;
             let ids =
                 objects.into_iter().filter(|&object| is_in_share(object, reference.stripes)).map(|object| object.id);
             ids.for_each(|id| _ = lengths.entry(id).or_insert_with(|| self.store.get_length(id).unwrap_or(0)));

@@ -4,7 +4,6 @@
 //! from every live server, given after the question, of a pass under the servers that are live now.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::future::ready;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -12,10 +11,10 @@ use std::time::Duration;
 use async_trait::async_trait;
 use futures::future::{join_all, try_join_all};
 use meshdrive_consensus::membership::{Instability, ReplicaReporter};
+use meshdrive_core::chunk_store::DiskHealth;
 use meshdrive_core::content::REPLICA_COUNT;
 use meshdrive_core::environment::{Method, MonotonicTime, Request};
 use meshdrive_core::ids::{PeerId, RosterVersion, VolumeId};
-use meshdrive_store::DiskHealth;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -28,6 +27,8 @@ use crate::repair::server_view::{ServerView, ServersDigest};
 const REPORT_TIMEOUT: Duration = Duration::from_secs(4);
 /// A summary waits for the running survey, and then for its own.
 const SUMMARY_TIMEOUT: Duration = Duration::from_secs(10);
+/// A laptop asks a second server for the summary if the nearest has just stopped or started.
+const MAX_SURVEYOR_COUNT: usize = 2;
 /// A server's surveys send at most one request in this time, on average.
 const SURVEY_INTERVAL_PER_SERVER: Duration = Duration::from_millis(5);
 
@@ -61,6 +62,8 @@ impl PassReport {
 pub(crate) struct CompletedPass {
     pub view: Arc<ServerView>,
     pub late_save_count: u64,
+    /// The files of local homes that had been reported for the off-site queue at its end.
+    pub reported_file_count: u64,
     pub report: PassReport,
 }
 
@@ -104,6 +107,8 @@ pub(crate) struct ServerReport {
     servers_digest: ServersDigest,
     roster_version: RosterVersion,
     suspect_laptops: Vec<(PeerId, LaptopState)>,
+    /// The servers that run twice. Only those that get their heartbeats can tell.
+    duplicate_servers: Vec<PeerId>,
     wall_time_ns: i64,
     disk: DiskHealth,
     homes: BTreeMap<VolumeId, HomeReport>,
@@ -134,7 +139,7 @@ pub(crate) struct Summary {
     /// The laptops that a server has reported, with clock offsets like those above.
     pub suspect_laptops: BTreeMap<PeerId, LaptopState>,
     pub impaired_disks: BTreeMap<PeerId, DiskHealth>,
-    /// The homes with a quorum whose live servers have all answered.
+    /// The homes with a quorum.
     pub homes: BTreeMap<VolumeId, HomeReport>,
     /// The surveying server's wall clock when it answered.
     wall_time_ns: i64,
@@ -142,15 +147,17 @@ pub(crate) struct Summary {
 
 impl Repair {
     pub(crate) fn serve_replica_reports(self: &Arc<Self>) {
-        self.environment.serve(self, |repair, _, ReportRequest| ready(repair.build_report()));
+        self.environment.serve(self, async |repair: Arc<Self>, _, ReportRequest| repair.build_report().await);
         self.environment.serve(self, async |repair: Arc<Self>, _, SummaryRequest| repair.get_new_summary().await);
     }
 
-    fn build_report(&self) -> ServerReport {
+    async fn build_report(&self) -> ServerReport {
+        let has_recent_saves = self.flush_off_site_queue().await;
         // These are read before the view, which counts the quarantined objects and the adopted replica references.
         let is_verified = !self.store.has_unverified_packs() && !self.store.has_imported_replicas();
         let is_adopting = self.store.has_imported_replicas() || self.has_pending_adoptions();
-        let homes = self.list_own_home_reports();
+        let mut homes = self.list_own_home_reports();
+        homes.values_mut().filter(|_| !has_recent_saves).for_each(|home| home.counted_servers = None);
         let (roster_version, view) = (self.roster.get_roster().version, self.build_view());
         let (last_pass, late_save_count) =
             (self.replica_reports.last_pass.lock(), &self.replica_reports.late_save_count);
@@ -173,6 +180,12 @@ impl Repair {
             servers_digest: view.hash_servers(),
             roster_version,
             suspect_laptops: self.list_suspect_laptops(),
+            duplicate_servers: view
+                .servers
+                .keys()
+                .copied()
+                .filter(|&server| self.liveness.is_duplicate(server))
+                .collect(),
             disk: self.store.get_health(),
             homes,
             wall_time_ns: self.environment.runtime.get_wall_time_ns(),
@@ -184,9 +197,24 @@ impl Repair {
         if self.is_server() {
             return Some(self.get_new_summary().await);
         }
-        let nearest = self.find_nearest_server()?;
-        let mut summary =
-            self.block_service.call_while_responsive(nearest, SummaryRequest, SUMMARY_TIMEOUT).await.ok()?;
+        let (view, mut summary) = (self.build_view(), None);
+        for server in self.list_nearest_servers().into_iter().take(MAX_SURVEYOR_COUNT) {
+            let deadline = self.environment.get_time() + SUMMARY_TIMEOUT;
+            let reply = self.block_service.call_while_responsive(server, SummaryRequest, SUMMARY_TIMEOUT).await;
+            summary = reply.ok().map(|reply| self.convert_clock_offsets(reply)).or(summary);
+            // A server that has just started does not know yet that the others of its home are live.
+            let mut local_homes = view.homes.iter().filter(|(_, home)| home.is_local && home.has_quorum);
+            if summary.as_ref().is_some_and(|summary| local_homes.all(|(volume, _)| summary.homes.contains_key(volume)))
+                || self.environment.get_time() >= deadline
+            {
+                break;
+            }
+        }
+        summary
+    }
+
+    /// Makes the clock offsets in a server's new `summary` relative to this peer's clock.
+    fn convert_clock_offsets(&self, mut summary: Summary) -> Summary {
         let offset = self.compute_clock_offset(summary.wall_time_ns);
         let laptop_offsets = summary.suspect_laptops.values_mut().map(|state| &mut state.clock_offset);
         summary
@@ -194,17 +222,24 @@ impl Repair {
             .values_mut()
             .chain(laptop_offsets)
             .for_each(|other| *other = other.saturating_add(offset));
-        Some(summary)
+        summary
     }
 
     pub(crate) fn find_nearest_server(&self) -> Option<PeerId> {
+        self.list_nearest_servers().first().copied()
+    }
+
+    /// Returns the live servers, the nearest first.
+    fn list_nearest_servers(&self) -> Vec<PeerId> {
         let get_distance = |&server: &PeerId| {
             (
                 server != self.environment.peer_id,
                 self.environment.transport.get_round_trip_time(server).unwrap_or(Duration::MAX),
             )
         };
-        self.build_view().iterate_live_servers().min_by_key(get_distance)
+        let mut servers = Vec::from_iter(self.build_view().iterate_live_servers());
+        servers.sort_by_cached_key(get_distance);
+        servers
     }
 
     /// Concurrent callers share the next survey.
@@ -239,24 +274,28 @@ impl Repair {
         };
         let servers: Vec<PeerId> = view.iterate_live_servers().collect();
         summary.pending_servers.extend(&servers);
-        let empty_report = HomeReport { incomplete_version_count: Some(0), ..HomeReport::default() };
-        summary.homes.extend(view.homes.iter().filter(|(_, home)| home.has_quorum).map(|(&id, _)| (id, empty_report)));
+        for (&volume, _) in view.homes.iter().filter(|(_, home)| home.has_quorum) {
+            let (counted_servers, incomplete_version_count) = (view.hash_home_servers(volume), Some(0));
+            summary
+                .homes
+                .insert(volume, HomeReport { counted_servers, incomplete_version_count, ..Default::default() });
+        }
         for (server, reply) in join_all(servers.into_iter().map(fetch_report)).await {
-            summary.homes.retain(|volume, total| {
+            for (volume, total) in &mut summary.homes {
                 let report = reply.as_ref().map(|(_, report)| report);
-                let mut home = report.and_then(|report| report.homes.get(volume)).copied();
-                if let Some(home) =
-                    home.as_mut().filter(|_| report.is_some_and(|it| it.servers_digest != summary.servers_digest))
-                {
+                let mut home = report.and_then(|report| report.homes.get(volume)).copied().unwrap_or_default();
+                if report.is_some_and(|report| report.servers_digest != summary.servers_digest) {
                     home.incomplete_version_count = None;
                 }
-                *total = total.merge(home.unwrap_or_default());
-                home.is_some() || !view.homes[volume].servers.contains(&server)
-            });
+                *total = total.merge(home, view.homes[volume].servers.contains(&server));
+            }
             let Some((clock_offset, report)) = reply else { continue };
             let PassReport { under_replicated_count, draining_count, unevaluated_count, .. } = report.last_pass;
             summary.clock_offsets.insert(server, clock_offset);
             summary.impaired_disks.extend(report.disk.is_impaired().then_some((server, report.disk)));
+            summary
+                .unstable_servers
+                .extend(report.duplicate_servers.iter().map(|&server| (server, Instability::DuplicateIdentity)));
             for &(laptop, state) in &report.suspect_laptops {
                 let clock_offset = state.clock_offset.saturating_add(clock_offset);
                 summary.suspect_laptops.insert(laptop, LaptopState { clock_offset, ..state });

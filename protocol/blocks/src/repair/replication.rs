@@ -9,13 +9,13 @@ use std::time::Duration;
 use futures::TryFutureExt;
 use futures::future::join_all;
 use meshdrive_consensus::paxos::ConsensusError;
-use meshdrive_core::content::{Holder, StripeSet, TreeRoot};
+use meshdrive_core::content::{Holder, StripeSet, TreeRoot, count_replicas};
 use meshdrive_core::entry::Entry;
 use meshdrive_core::environment::{Method, Request};
 use meshdrive_core::ids::{FileKey, PeerId, Version};
 use serde::{Deserialize, Serialize};
 
-use crate::repair::retention_states::{EvaluatedReference, UNCONFIRMED};
+use crate::repair::retention_states::{EvaluatedReference, RetentionState, UNCONFIRMED};
 use crate::repair::server_view::ServerView;
 use crate::repair::{Repair, STEP_TIMEOUT};
 use crate::transfer::{Assignment, Placement, ReplicaReference};
@@ -94,9 +94,10 @@ impl Repair {
         let ReplicaReference { file_key, root, .. } = evaluated.reference;
         let home = view.get_home(file_key);
         if has_enough_hosts && !view.lacks_sites(file_key, holders) {
-            // The home's own servers leave that to `off_site_copies`.
+            // The home's own servers leave that to `off_site_copies`. Its sender may still count a copy that this server has released.
             let is_due = home.is_some_and(|home| !home.is_local)
-                && evaluated.reference.stripes.0 & stripes.0 != 0
+                && (evaluated.reference.stripes.0 & stripes.0 != 0
+                    || stripes.0 != 0 && self.block_service.is_monitoring(&evaluated.reference))
                 && view.lacks_off_site_copy(evaluated, holders);
             let peer = is_due.then(|| self.block_service.find_off_site_server(file_key, excluded)).flatten();
             return Vec::from_iter(peer.map(|peer| Assignment { peer, stripes }));
@@ -221,5 +222,14 @@ impl Repair {
         version: Version,
     ) -> Result<bool, ConsensusError> {
         Ok(self.read_entry(file_key, Some(version)).await?.is_some_and(|entry| names_tree(&entry, root)))
+    }
+}
+
+impl RetentionState {
+    /// Returns whether the tree is superseded, and has a stripe that none of the servers of `view` holds. Each holder
+    /// counts retention on its own uptime, so that stripe may be gone for good, as it is with removed servers.
+    pub fn has_expired_elsewhere(&self, view: &ServerView) -> bool {
+        self.idle_since.is_some()
+            && count_replicas(&self.holders, |holder| view.servers.contains_key(&holder.peer)) == 0
     }
 }

@@ -5,12 +5,11 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use meshdrive_core::codec::encode;
-use meshdrive_core::content::{Holder, count_replicas};
+use meshdrive_core::content::Holder;
 use meshdrive_core::environment::{Environment, MonotonicTime, Table, WriteBatch};
 use meshdrive_core::ids::{BootId, FileKey, Slot, Version};
 use serde::{Deserialize, Serialize};
 
-use crate::repair::server_view::ServerView;
 use crate::transfer::ReplicaReference;
 
 /// Maps a file key and a tree root to a [`RetentionState`].
@@ -56,13 +55,6 @@ impl RetentionState {
             self.holders.iter_mut().for_each(|holder| holder.boot_id = UNCONFIRMED);
             holders.iter().for_each(|&holder| self.set_holder(holder));
         }
-    }
-
-    /// Returns whether the tree is superseded, and has a stripe that none of the servers of `view` holds. Each holder
-    /// counts retention on its own uptime, so that stripe may be gone for good, as it is with removed servers.
-    pub fn has_expired_elsewhere(&self, view: &ServerView) -> bool {
-        self.idle_since.is_some()
-            && count_replicas(&self.holders, |holder| view.servers.contains_key(&holder.peer)) == 0
     }
 
     pub fn restart_retention(&mut self) {

@@ -4,9 +4,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use meshdrive_core::chunk_store::Retention;
 use meshdrive_core::environment::Table;
 use meshdrive_core::ids::ObjectId;
-use meshdrive_store::Retention;
 use serde::{Deserialize, Serialize};
 
 use crate::repair::Repair;

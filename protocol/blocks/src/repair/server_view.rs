@@ -81,6 +81,12 @@ impl ServerView {
         truncate_hash(hash_value("counted servers", &(servers, &self.draining, homes)))
     }
 
+    /// Returns a hash of the servers of the home `volume`, with the boot IDs of the live ones.
+    pub fn hash_home_servers(&self, volume: VolumeId) -> Option<ServersDigest> {
+        let servers = self.homes.get(&volume)?.servers.iter().map(|&server| (server, self.get_boot_id(server)));
+        Some(truncate_hash(hash_value("home servers", &Vec::from_iter(servers))))
+    }
+
     pub fn get_boot_id(&self, server: PeerId) -> Option<BootId> {
         match self.servers.get(&server)? {
             Presence::Live(boot_id) => Some(*boot_id),

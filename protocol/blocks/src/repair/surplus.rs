@@ -22,7 +22,6 @@ use meshdrive_core::record::LogId;
 use serde::{Deserialize, Serialize};
 
 use crate::repair::confirmation::CONFIRMATION_TIMEOUT;
-use crate::repair::passes::Pass;
 use crate::repair::retention_states::{EvaluatedReference, UNCONFIRMED};
 use crate::repair::server_view::ServerView;
 use crate::repair::{PAGE_LENGTH, Repair};
@@ -196,14 +195,12 @@ impl Repair {
         }
     }
 
-    /// Processes the files that are due. It runs between passes, which write the same retention states.
-    pub(crate) async fn release_due_surplus(&self) {
-        let surplus_files =
-            self.surplus_queue.lock().take_due_files(self.environment.get_time(), self.get_repair_delay());
-        if !surplus_files.is_empty() {
-            self.process_files(surplus_files.keys().copied().collect(), &Pass { surplus_files, ..Pass::default() })
-                .await;
-        }
+    pub(crate) fn take_due_surplus(&self) -> BTreeMap<FileKey, Reason> {
+        self.surplus_queue.lock().take_due_files(self.environment.get_time(), self.get_repair_delay())
+    }
+
+    /// Frees the objects of released copies, unless the last sweep was too recent.
+    pub(crate) async fn sweep_if_due(&self) {
         let start_time = self.environment.get_time();
         if self.surplus_queue.lock().sweep.is_due(start_time) {
             self.sweep_objects().await;
@@ -244,13 +241,16 @@ impl Repair {
         self.block_service.get_delta(reference.file_key, reference.root).is_none().then_some(())?;
         let mut holders = Vec::from_iter(state.holders.iter().copied().filter(|holder| view.is_confirmed(holder)));
         let mut keepers = Placement::from_holders(&holders);
-        if reason == Reason::Written {
-            // The source of a move follows the destination, whose record may name other holders.
-            self.list_destinations(reference.file_key).is_empty().then_some(())?;
-            keepers = keepers.select_keepers(&self.roster.get_roster(), reference.file_key, reference.root);
-        } else {
+        if reason != Reason::Written {
             // The holders may disagree. All are asked, so that each learns of the others.
             keepers.remove_peer(own_id);
+        } else if self.list_destinations(reference.file_key).is_empty() {
+            keepers = keepers.select_keepers(&self.roster.get_roster(), reference.file_key, reference.root);
+        } else {
+            // The source of a move follows the destination, whose record may name other holders.
+            let destination_keepers = self.find_destination_keepers(reference)?;
+            holders.retain(|holder| destination_keepers.get_stripes(holder.peer).0 != 0);
+            keepers = Placement::from_holders(&holders);
         }
         holders.retain(|holder| keepers.get_stripes(holder.peer).0 != 0);
         (keepers.get_stripes(own_id).0 == 0 && view.is_replicated(evaluated, &holders)).then_some(keepers)
@@ -272,6 +272,25 @@ impl Repair {
         references.any(|part| {
             self.block_service.get_reference(part, reference.root).is_some_and(|other| other.stripes.0 != 0)
         })
+    }
+
+    /// Returns the keepers of the tree of `source` at the destination of a move, if this server has released it there.
+    fn find_destination_keepers(&self, source: &ReplicaReference) -> Option<Placement> {
+        let destination = (self.list_destinations(source.file_key).into_iter())
+            .filter_map(|part| self.block_service.get_reference(part, source.root))
+            .find(|destination| self.block_service.is_monitoring(destination))?;
+        Some(Placement::from_holders(&self.retention_states.load_retention_state(destination).state.holders))
+    }
+
+    /// Queues the sources of the move that has brought the tree of `released`, since their release waits for this one.
+    fn queue_move_sources(&self, released: &ReplicaReference) {
+        let head = self.heads.get_head(LogId::File(released.file_key));
+        let transaction = head.as_ref().and_then(|head| head.entry.as_ref()?.transaction.as_ref());
+        for &(source, _) in transaction.into_iter().flat_map(|transaction| &transaction.other_parts) {
+            if self.block_service.get_reference(source, released.root).is_some_and(|other| other.stripes.0 != 0) {
+                self.surplus_queue.lock().add_file(source, Reason::Written, self.environment.get_time());
+            }
+        }
     }
 
     /// Releases this server's surplus shares among `references` of `files`, and queues the other files with a surplus.
@@ -327,6 +346,7 @@ impl Repair {
                 if self.block_service.release_share(&evaluated.reference).await {
                     evaluated.reference.stripes = StripeSet::default();
                     self.surplus_queue.lock().sweep.has_releases = true;
+                    self.queue_move_sources(&evaluated.reference);
                 } else {
                     evaluated.state.holders = holders;
                 }

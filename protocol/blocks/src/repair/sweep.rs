@@ -4,10 +4,10 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::time::Duration;
 
 use futures::future::join_all;
+use meshdrive_core::chunk_store::Retention;
 use meshdrive_core::content_tree::ContentError;
 use meshdrive_core::environment::Table;
 use meshdrive_core::ids::ObjectId;
-use meshdrive_store::Retention;
 
 use crate::repair::passes::iterate_pages;
 use crate::repair::{PAGE_LENGTH, Repair};

@@ -252,7 +252,7 @@ impl BlockService {
 
     /// Returns the stripes of `root` whose chunks are all stored here, or none if an index page is missing.
     pub(crate) async fn find_local_stripes(&self, root: TreeRoot) -> StripeSet {
-        let Ok(objects) = TreeWalk::new(root, None).list_objects(&self.store).await else {
+        let Ok(objects) = TreeWalk::new(root, None).list_objects(&*self.store).await else {
             return StripeSet::default();
         };
         let missing = objects.iter().filter(|object| !self.store.contains(object.id));

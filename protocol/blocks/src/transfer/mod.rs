@@ -28,13 +28,13 @@ mod upload_progress;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use meshdrive_core::chunk_store::{ChunkStore, Protection};
 use meshdrive_core::environment::{Environment, StorageError, UplinkState};
 use meshdrive_core::ids::{FileKey, ObjectId, PeerId};
 use meshdrive_core::liveness::Liveness;
 use meshdrive_core::token_bucket::TokenBucket;
 use meshdrive_core::topology::{Health, Topology};
 use meshdrive_roster::RosterStore;
-use meshdrive_store::{ChunkStore, Protection};
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::registry::Registry;
@@ -65,7 +65,7 @@ pub use self::upload_progress::UploadProgress;
 /// Stores, serves and fetches encrypted content. Every peer runs one.
 pub struct BlockService {
     pub(crate) environment: Environment,
-    pub(crate) store: Arc<ChunkStore>,
+    pub(crate) store: Arc<dyn ChunkStore>,
     pub(crate) liveness: Arc<dyn Liveness>,
     pub(crate) activity: ActivityTable,
     pub(crate) confirmations: ConfirmationCache,
@@ -96,7 +96,7 @@ impl BlockService {
     pub fn start(
         environment: Environment,
         roster: Arc<RosterStore>,
-        store: Arc<ChunkStore>,
+        store: Arc<dyn ChunkStore>,
         liveness: Arc<dyn Liveness>,
     ) -> Arc<Self> {
         let block_service = Arc::new(Self {

@@ -114,7 +114,7 @@ impl OffSiteTransfer {
     async fn send_object(&self, id: ObjectId, class: SizeClass) -> Result<u64, ContentError> {
         let block_service = &self.fetcher.block_service;
         // The chunks of other stripes are protected only while they are sent.
-        let fetcher = Fetcher { protection: Arc::new(block_service.store.protect([])), ..self.fetcher.clone() };
+        let fetcher = Fetcher { protection: Arc::new(block_service.store.protect(&[])), ..self.fetcher.clone() };
         fetcher.record_progress();
         block_service.top_up(fetcher.clone(), &[id]).await?;
         let object = block_service.store.get(id).await;

@@ -2,10 +2,10 @@
 
 use std::collections::{BTreeSet, HashSet};
 
+use meshdrive_core::chunk_store::ChunkStore;
 use meshdrive_core::content::TreeRoot;
 use meshdrive_core::content_tree::{ContentError, list_children};
 use meshdrive_core::ids::ObjectId;
-use meshdrive_store::ChunkStore;
 
 /// A breadth-first traversal that skips the subtrees shared with a known tree, so its cost follows the difference.
 pub struct TreeWalk {
@@ -34,7 +34,7 @@ impl TreeWalk {
     }
 
     /// Replaces each page of the frontier by its children. Fails, with no change, if a page is not in `store`.
-    pub async fn expand_frontier(&mut self, store: &ChunkStore) -> Result<(), ContentError> {
+    pub async fn expand_frontier(&mut self, store: &dyn ChunkStore) -> Result<(), ContentError> {
         let (mut children, mut distinct) = (Vec::new(), HashSet::new());
         for &page in self.frontier.iter().filter(|object| object.height > 0) {
             children.extend(read_children(store, page).await?.into_iter().filter(|&child| distinct.insert(child)));
@@ -51,7 +51,7 @@ impl TreeWalk {
     }
 
     /// Finishes the traversal and returns every object that is not below the known root.
-    pub async fn list_objects(mut self, store: &ChunkStore) -> Result<Vec<TreeRoot>, ContentError> {
+    pub async fn list_objects(mut self, store: &dyn ChunkStore) -> Result<Vec<TreeRoot>, ContentError> {
         while self.frontier.iter().any(|object| object.height > 0) {
             self.expand_frontier(store).await?;
         }
@@ -61,7 +61,7 @@ impl TreeWalk {
 }
 
 /// Returns the children of the stored index page `page`.
-pub async fn read_children(store: &ChunkStore, page: TreeRoot) -> Result<Vec<TreeRoot>, ContentError> {
+pub async fn read_children(store: &dyn ChunkStore, page: TreeRoot) -> Result<Vec<TreeRoot>, ContentError> {
     // A page in memory is read without waiting, so a long traversal would otherwise occupy its worker.
     tokio::task::consume_budget().await;
     let missing = || ContentError::Unavailable(format!("index page {:?} is not stored on this peer", page.id));

@@ -13,7 +13,7 @@ use meshdrive_core::roster::PeerKind;
 use meshdrive_core::signing::Signer;
 use meshdrive_roster::{DriveSpec, Genesis, RosterStore, testing};
 use meshdrive_simenv::{FakeSigner, Simulation};
-use meshdrive_store::{ChunkStore, ChunkStoreOptions};
+use meshdrive_store::{PackStore, PackStoreOptions};
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 use tempfile::TempDir;
@@ -48,7 +48,7 @@ impl Liveness for ManualLiveness {
 pub struct TestPeer {
     pub environment: Environment,
     pub block_service: Arc<BlockService>,
-    pub store: Arc<ChunkStore>,
+    pub store: Arc<PackStore>,
     pub directory: PathBuf,
 }
 
@@ -169,8 +169,8 @@ impl Cluster {
         environment.transport = Arc::new(LimitedTransport::new(environment.transport));
         self.liveness.boot_ids.lock().insert(peer, environment.boot_id);
         let roster = RosterStore::start(environment.clone(), &self.genesis, testing::derive_grant_seed(peer)).unwrap();
-        let options = ChunkStoreOptions { cache_quota: self.cache_quota, memory_cache_bytes: 0 };
-        let store = ChunkStore::open_synchronous(&directory, environment.database.clone(), options).unwrap();
+        let options = PackStoreOptions { cache_quota: self.cache_quota, memory_cache_bytes: 0 };
+        let store = PackStore::open_synchronous(&directory, environment.database.clone(), options).unwrap();
         let block_service = BlockService::start(environment.clone(), roster, store.clone(), self.liveness.clone());
         TestPeer { environment, block_service, store, directory }
     }

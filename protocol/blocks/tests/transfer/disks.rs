@@ -1,6 +1,7 @@
 //! Placement beside a server whose disk is impaired.
 
 use bytes::Bytes;
+use meshdrive_core::chunk_store::ChunkStore;
 use meshdrive_core::ids::{ObjectId, PeerId};
 
 use crate::cluster::Cluster;

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use meshdrive_blocks::transfer::Placement;
+use meshdrive_core::chunk_store::ChunkStore;
 use meshdrive_core::content::{Availability, StripeSet};
 use meshdrive_core::content_tree::ContentError;
 use meshdrive_core::environment::Priority;

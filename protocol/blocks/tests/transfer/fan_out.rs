@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use futures::future::{join, try_join_all};
+use meshdrive_core::chunk_store::ChunkStore;
 use meshdrive_core::ids::{PathHash, PeerId};
 use meshdrive_simenv::{NetworkFaults, Verdict};
 

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use futures::TryStreamExt;
 use meshdrive_blocks::transfer::{Upload, UploadOptions};
+use meshdrive_core::chunk_store::ChunkStore;
 use meshdrive_core::content::{Availability, Content, REPLICA_COUNT, StripeSet, TreeRoot};
 use meshdrive_core::content_tree::{ContentError, Edit, ObjectSink, Tree, apply_edits, encrypt_chunk, read_range};
 use meshdrive_core::environment::Priority;
@@ -138,9 +139,10 @@ impl Cluster {
             assert_eq!(holder.boot_id, environment.boot_id);
             let reference = block_service.get_reference(FILE_KEY, file.tree.root).unwrap();
             assert_eq!(holder.stripes.0 & !reference.stripes.0, 0);
-            let retained = store.list_retained(meshdrive_store::Retention::Replica, None, usize::MAX);
-            let objects =
-                self.run(meshdrive_blocks::transfer::TreeWalk::new(reference.root, None).list_objects(store)).unwrap();
+            let retained = store.list_retained(meshdrive_core::chunk_store::Retention::Replica, None, usize::MAX);
+            let objects = self
+                .run(meshdrive_blocks::transfer::TreeWalk::new(reference.root, None).list_objects(&**store))
+                .unwrap();
             let is_signed =
                 |object: &&TreeRoot| object.height > 0 || holder.stripes.contains(StripeSet::get_stripe(object.id));
             assert!(objects.iter().filter(is_signed).all(|object| retained.contains(&object.id)));

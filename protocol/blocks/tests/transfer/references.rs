@@ -2,9 +2,9 @@
 
 use futures::FutureExt;
 use meshdrive_blocks::transfer::Placement;
+use meshdrive_core::chunk_store::{ChunkStore, Retention};
 use meshdrive_core::content::StripeSet;
 use meshdrive_core::ids::PeerId;
-use meshdrive_store::Retention;
 
 use crate::cluster::Cluster;
 use crate::files::{FILE_KEY, SMALL_LENGTH, TIMEOUT};

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use meshdrive_core::chunk_store::ChunkStore;
 use meshdrive_core::content_tree::ContentError;
 use meshdrive_core::environment::{Method, StorageError};
 use meshdrive_core::ids::PeerId;

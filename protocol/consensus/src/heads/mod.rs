@@ -3,15 +3,11 @@
 //! The acceptor and gossip share one [`HeadStore`], because adopting a higher head of the same epoch is always safe.
 //! [`HeadStore::pull_shards`] copies another peer's newer heads at a cost that follows the difference.
 
-mod change_queue;
-mod epochs;
 mod index;
 mod provenance;
 mod reconciliation;
 mod shard_table;
 mod store;
-mod undone;
-mod undone_volumes;
 
 use meshdrive_core::certificate::VerificationError;
 use meshdrive_core::environment::TransportError;
@@ -19,15 +15,16 @@ use meshdrive_core::ids::{PeerId, ShardId};
 use meshdrive_core::record::LogId;
 use meshdrive_roster::RosterError;
 
-pub use self::change_queue::{QUEUED_CHANGES, QueuedChange, QueuedLog, QueuedLogs};
-pub use self::epochs::Voucher;
 pub use self::index::Fingerprint;
 pub(crate) use self::provenance::list_active_acceptors;
 pub(crate) use self::reconciliation::{Pull, PullMode};
 pub(crate) use self::shard_table::ShardTable;
+pub use self::store::change_queue::{QUEUED_CHANGES, QueuedChange, QueuedLog, QueuedLogs};
+pub use self::store::epochs::Voucher;
+pub(crate) use self::store::undone::UnverifiedHead;
+pub use self::store::undone::{UndoHook, UndoObserver, UndoneHead};
+pub use self::store::volume_totals::VolumeTotal;
 pub use self::store::{ChangeObserver, HeadChange, HeadObserver, HeadStore, HeadWriter, MAX_BATCH_BYTES, WriteHook};
-pub(crate) use self::undone::UnverifiedHead;
-pub use self::undone::{UndoHook, UndoObserver, UndoneHead};
 
 /// Why a head was not stored, or a pull did not finish.
 #[derive(Debug, thiserror::Error)]

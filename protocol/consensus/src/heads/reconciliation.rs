@@ -18,17 +18,15 @@ use serde::{Deserialize, Serialize};
 
 use crate::heads::index::{Fingerprint, HeadId, LogRange, STORED_INDEX};
 use crate::heads::provenance::list_active_acceptors;
+use crate::heads::store::FETCH_WINDOW_LENGTH;
 use crate::heads::{HeadError, HeadStore};
 
 /// Most ranges or logs in one request. One request compares all shards of a default drive.
-const MAX_REQUEST_LENGTH: usize = 256;
+const MAX_REQUEST_LENGTH: usize = FETCH_WINDOW_LENGTH / 4;
 /// A range with at most this many heads is listed, which costs about as much as its children's fingerprints.
 const MAX_LISTED_HEADS: u64 = 64;
 /// Requests of one pull in flight. Each runs in its own task, so certificates are verified in parallel.
 const MAX_CONCURRENT_STEPS: usize = 4;
-/// The heads that all pulls of this peer request at once, about 0.9 MB. A catch-up pulls every shard, and on a slow link
-/// more requests would all time out, and be sent again.
-pub(super) const FETCH_WINDOW_LENGTH: usize = 4 * MAX_REQUEST_LENGTH;
 /// A request for at most this many heads does not wait for the window.
 const MAX_SHORT_REQUEST_LENGTH: usize = 8;
 /// The shortest timeout of any other. A link of 0.25 Mbit/s carries the window in this time.

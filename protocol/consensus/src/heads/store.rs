@@ -1,5 +1,12 @@
 //! Storage and verification of heads.
 
+pub(super) mod change_queue;
+pub(super) mod epochs;
+mod rebuilds;
+pub(super) mod undone;
+mod undone_volumes;
+pub(super) mod volume_totals;
+
 use std::borrow::Cow;
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,13 +23,17 @@ use meshdrive_roster::RosterStore;
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Mutex as AsyncMutex, Semaphore};
 
-use crate::heads::change_queue::ChangeQueue;
-use crate::heads::epochs::{StateEpoch, load_state_epochs};
 use crate::heads::index::{Fingerprint, HeadId, LogRange, STORED_INDEX};
 use crate::heads::provenance::is_credible;
-use crate::heads::reconciliation::FETCH_WINDOW_LENGTH;
-use crate::heads::undone::RewindHook;
+use crate::heads::store::change_queue::ChangeQueue;
+use crate::heads::store::epochs::{StateEpoch, load_state_epochs};
+use crate::heads::store::undone::RewindHook;
+use crate::heads::store::volume_totals::VolumeTotals;
 use crate::heads::{HeadError, ShardTable, UndoHook, UndoObserver, Voucher};
+
+/// The heads that all pulls of this peer request at once, about 0.9 MB. A catch-up pulls every shard, and on a slow link
+/// more requests would all time out, and be sent again.
+pub(super) const FETCH_WINDOW_LENGTH: usize = 1024;
 
 /// Maps a file key to its head.
 pub(super) const FILE_HEADS: Table = Table(20);
@@ -92,6 +103,7 @@ pub struct HeadStore {
     /// Notified when a shard enters an epoch, and when it is verified.
     pub(super) epoch_changes: Event,
     pub(super) change_queue: ChangeQueue,
+    volume_totals: VolumeTotals,
     /// Has a permit for each head that pulls may still request.
     pub(super) fetch_window: Semaphore,
 }
@@ -110,6 +122,7 @@ impl HeadStore {
         let store = Arc::new(Self {
             fetch_window: Semaphore::new(FETCH_WINDOW_LENGTH),
             change_queue: ChangeQueue::load(&*environment.database),
+            volume_totals: VolumeTotals::load(&*environment.database),
             state_epochs,
             environment,
             roster,
@@ -230,7 +243,7 @@ impl HeadStore {
     }
 
     /// Checks the certificate of `record`, and that `source` may pass it on.
-    pub(super) async fn verify_record(&self, record: &CertifiedRecord, source: PeerId) -> Result<(), HeadError> {
+    pub async fn verify_record(&self, record: &CertifiedRecord, source: PeerId) -> Result<(), HeadError> {
         let mut roster = self.roster.get_roster();
         loop {
             match record.verify(&roster, &*self.environment.signer) {
@@ -301,11 +314,15 @@ impl HeadStore {
     pub(super) fn write_head(&self, write: &HeadWrite, fingerprint: &mut Fingerprint, mut batch: WriteBatch) {
         let HeadWrite { log, old_head, previous_head, head, ids } = *write;
         let (database, Some((table, key))) = (&*self.environment.database, locate_head(log)) else { return };
-        STORED_INDEX.update_head(database, self.roster.get_roster().get_log_shard(log), log, ids, &mut batch);
+        let shard = self.roster.get_roster().get_log_shard(log);
+        STORED_INDEX.update_head(database, shard, log, ids, &mut batch);
         fingerprint.replace_head(log, ids.0, ids.1);
         self.queue_write(write, &mut batch);
         if let LogId::File(file_key) = log {
             update_directory_logs(file_key, old_head, head.map(Arc::as_ref), &mut batch);
+            if let Some(volume) = file_key.directory.get_volume_id() {
+                self.update_totals(write, volume, shard, &mut batch);
+            }
         }
         let Some(head) = head else {
             batch.delete(table, key);

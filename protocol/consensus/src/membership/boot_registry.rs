@@ -18,6 +18,8 @@ use crate::membership::service::Membership;
 const REGISTRATIONS: Table = Table(84);
 /// A handshake and a round trip on the slowest path.
 const REGISTRATION_TIMEOUT: Duration = Duration::from_secs(4);
+/// How often a server looks for a restart of the roster's acceptors.
+const BOOT_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(200), Duration::from_secs(2));
 
 /// One start of the sender. A wrong clock can make an earlier start look newer, which costs only a catch-up.
@@ -52,24 +54,32 @@ impl Membership {
         });
     }
 
-    /// Registers this server's boot ID at a quorum of each generation of the roster's acceptors.
+    /// Registers this server's boot ID at a quorum of each generation of the roster's acceptors, and again after one of
+    /// them has restarted. It may have lost the registration, and kept an earlier one.
     pub(crate) async fn register_boot_continuously(self: Arc<Self>) {
         let environment = &self.environment;
         let registration =
             Registration { start_time_ns: environment.runtime.get_wall_time_ns(), boot_id: environment.boot_id };
-        let (mut registered_generation, mut backoff) = (None, RETRY_BACKOFF);
+        let (mut registered_generation, mut registered_boots, mut backoff) = (None, BTreeSet::new(), RETRY_BACKOFF);
         loop {
             let roster = self.roster.get_roster();
             let (generation, set) = (roster.roster_shard.get_generation(), roster.roster_shard.get_acceptor_set());
             let is_server = roster.iterate_servers().any(|server| server.id == environment.peer_id);
-            if !is_server || registered_generation == Some(generation) {
+            if !is_server {
                 self.roster.wait_for_version(roster.version + 1).await;
+                continue;
+            }
+            let boots = BTreeSet::from_iter(set.acceptors.iter().filter_map(|&id| self.liveness.get_boot_id(id)));
+            if registered_generation == Some(generation) && boots.is_subset(&registered_boots) {
+                _ = environment
+                    .run_with_timeout(BOOT_CHECK_INTERVAL, self.roster.wait_for_version(roster.version + 1))
+                    .await;
                 continue;
             }
             let calls =
                 set.acceptors.iter().map(|&acceptor| environment.call(acceptor, &registration, REGISTRATION_TIMEOUT));
             if join_all(calls).await.iter().flatten().count() >= set.get_quorum_size() {
-                (registered_generation, backoff) = (Some(generation), RETRY_BACKOFF);
+                (registered_generation, registered_boots, backoff) = (Some(generation), boots, RETRY_BACKOFF);
             } else {
                 environment.sleep(backoff.take_delay()).await;
             }

@@ -10,6 +10,7 @@ use meshdrive_core::environment::{Method, MonotonicTime, Request, wait_until};
 use meshdrive_core::ids::{KeyVersion, ShardId};
 use meshdrive_core::interface::{DriveError, DriveResult, KeyRotation, Problem};
 use meshdrive_core::roster::Roster;
+use meshdrive_core::volumes::Scope;
 use serde::{Deserialize, Serialize};
 
 use crate::membership::reporting::{create_problem, format_list};
@@ -96,13 +97,25 @@ impl Membership {
         roster: &Roster,
         timeout: Duration,
     ) -> DriveResult<KeyRotation> {
+        self.wait_for_scope_cutovers(roster, &roster.iterate_scopes().collect(), timeout).await
+    }
+
+    /// Like [`Self::wait_for_cutover`], but only for the shards of `scopes`.
+    pub(crate) async fn wait_for_scope_cutovers(
+        self: &Arc<Self>,
+        roster: &Roster,
+        scopes: &BTreeSet<Scope>,
+        timeout: Duration,
+    ) -> DriveResult<KeyRotation> {
         let key_version = roster.key_version;
         if let Entry::Vacant(entry) = self.cutovers.lock().entry(key_version) {
             let shards: Vec<ShardId> = roster.iterate_file_shards().map(|(id, _)| id).collect();
             entry.insert(shards.iter().copied().collect());
             self.environment.spawn(self.clone().drive_cutovers(key_version, shards));
         }
-        let count_shards = || self.cutovers.lock().get(&key_version).map_or(0, |shards| shards.len());
+        let is_awaited = |shard: &&ShardId| scopes.contains(&roster.get_shard_scope(**shard));
+        let count_shards =
+            || self.cutovers.lock().get(&key_version).map_or(0, |it| it.iter().filter(is_awaited).count());
         let mut shard_count = count_shards();
         while shard_count > 0 {
             let progress =

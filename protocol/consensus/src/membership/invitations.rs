@@ -4,15 +4,20 @@
 //! other peer, can give it again to a retry.
 
 use std::sync::Arc;
+use std::time::Duration;
 
+use meshdrive_core::access::EVERYONE;
 use meshdrive_core::codec::hash_value;
 use meshdrive_core::encryption::SecretKey;
 use meshdrive_core::environment::{Method, Request};
-use meshdrive_core::ids::{PeerId, RequestId};
+use meshdrive_core::ids::{PeerId, PublicKey, RequestId};
 use meshdrive_core::interface::{ChangeOptions, DriveError, DriveResult, Invitation, InvitationRequest};
-use meshdrive_core::roster::{Peer, Role, Roster};
+use meshdrive_core::roster::{Peer, PeerKind, Role, Roster};
 use meshdrive_core::signing::{Identity, Signer};
-use meshdrive_roster::{RosterChange, TicketTerms, check_admin, find_member, get_current_role, validate_name};
+use meshdrive_roster::{
+    AccessChange, RosterChange, TicketTerms, check_admin, find_group, find_member, get_current_role, is_same_name,
+    validate_name,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::membership::open_tickets::format_ticket_id;
@@ -46,8 +51,15 @@ impl Membership {
         request: InvitationRequest,
         options: impl Into<ChangeOptions>,
     ) -> DriveResult<Invitation> {
-        let call = self.begin_call("invitation", &request, options);
-        let InvitationRequest { member, role, kind, max_uses, ttl_seconds } = request;
+        let InvitationRequest { member, role, kind, max_uses, ttl_seconds, guest, member_ttl_seconds, unattended } =
+            request.clone();
+        // Request IDs of earlier releases depend on the first encoding.
+        let arguments = (&member, role, kind, max_uses, ttl_seconds);
+        let is_restricted = guest || member_ttl_seconds.is_some() || unattended;
+        let call = match is_restricted {
+            false => self.begin_call("invitation", &arguments, options),
+            true => self.begin_call("invitation", &(arguments, guest, member_ttl_seconds, unattended), options),
+        };
         validate_name("the member name", &member).map_err(convert_roster_error)?;
         if max_uses == 0 {
             return Err(DriveError::InvalidRequest("max_uses must be at least 1".to_owned()));
@@ -60,7 +72,11 @@ impl Membership {
         self.read_roster_as_admin(call.timeout).await?;
         let now = self.read_wall_time(call.timeout).await?.earliest;
         let ticket_key = Identity::from_seed(self.derive_ticket_seed(call.request_id)).get_public_key();
+        if is_restricted && self.roster.find_request(call.request_id).is_none() {
+            self.record_restrictions(&request, ticket_key, now, call.timeout).await?;
+        }
         let build_change = |roster: &Roster| {
+            let is_temporary = check_invited_member(roster, &request)?;
             let terms = TicketTerms {
                 ticket_key,
                 role: resolve_role(roster, &member, role)?,
@@ -68,7 +84,8 @@ impl Membership {
                 kind,
                 max_uses,
                 expires_at: now.saturating_add_unsigned(ttl_seconds),
-                key_version: roster.key_version,
+                // Such a ticket must end if a restore undoes its restrictions. So only this record makes it valid.
+                key_version: if is_temporary || unattended { 0 } else { roster.key_version },
                 issuer: self.environment.peer_id,
             };
             let expired = self.roster.list_open_tickets().into_iter().filter(|(terms, _)| terms.expires_at < now);
@@ -88,6 +105,41 @@ impl Membership {
                 format_peer_names(&self.roster.get_roster(), [terms.issuer])
             ))
         })?
+    }
+
+    /// Adds a new member that is a guest or has an expiry, and marks the ticket of unattended laptops.
+    async fn record_restrictions(
+        &self,
+        request: &InvitationRequest,
+        ticket_key: PublicKey,
+        now: i64,
+        timeout: Duration,
+    ) -> DriveResult<()> {
+        let InvitationRequest { member, role, guest, member_ttl_seconds, .. } = request;
+        if *guest || member_ttl_seconds.is_some() {
+            if request.kind == PeerKind::Server || *member_ttl_seconds == Some(0) {
+                let detail = "a guest or a member with an expiry cannot own a server, and its time must be above 0";
+                return Err(DriveError::InvalidRequest(detail.to_owned()));
+            }
+            let expires_at = member_ttl_seconds.map(|seconds| now.saturating_add_unsigned(seconds));
+            let build_change = |roster: &Roster| {
+                let role = resolve_role(roster, member, *role)?;
+                let change = match find_member(roster, member) {
+                    None => Some(AccessChange::AddMember { name: member.clone(), role, is_guest: *guest, expires_at }),
+                    Some(id) => {
+                        check_invited_member(roster, request)?;
+                        expires_at.map(|time| AccessChange::SetExpiry(id, Some(time)))
+                    }
+                };
+                change.map(|change| self.add_key_grants(roster, change)).transpose()
+            };
+            self.commit_change(timeout, build_change).await?;
+        }
+        if request.unattended {
+            let change = AccessChange::MarkUnattended(ticket_key);
+            self.commit_change(timeout, |roster| self.add_key_grants(roster, change.clone()).map(Some)).await?;
+        }
+        Ok(())
     }
 
     async fn handle_ticket_request(
@@ -151,6 +203,21 @@ impl Membership {
         };
         servers.into_iter().flat_map(list_contacts).collect()
     }
+}
+
+/// Checks that the ticket of `request` gives no more than it asks for. Returns whether its member is a guest or has an expiry.
+fn check_invited_member(roster: &Roster, request: &InvitationRequest) -> DriveResult<bool> {
+    let (name, member) = (&request.member, find_member(roster, &request.member));
+    let is_guest = member.is_some_and(|id| roster.is_guest(id));
+    let is_temporary = is_guest || member.is_some_and(|id| roster.access.expiry_times.contains_key(&id));
+    let detail = match member {
+        None if is_same_name(name, EVERYONE) || find_group(roster, name).is_some() => "is the name of a group",
+        None if request.guest || request.member_ttl_seconds.is_some() => "has been removed meanwhile",
+        Some(_) if request.guest && !is_guest => "is a member already, and cannot become a guest",
+        Some(_) if is_temporary && request.kind == PeerKind::Server => "is a guest or expires, and cannot own a server",
+        _ => return Ok(is_temporary),
+    };
+    Err(DriveError::InvalidRequest(format!("{name:?} {detail}")))
 }
 
 /// Refuses a `requested` role that the new peers would not have, since they act with their member's current role.

@@ -8,11 +8,12 @@ use meshdrive_core::codec::{decode_request, encode};
 use meshdrive_core::environment::{Method, Request};
 use meshdrive_core::ids::{PublicKey, RosterVersion, SiteId};
 use meshdrive_core::interface::{DriveError, DriveResult};
+use meshdrive_core::record::LogId;
 use meshdrive_core::roster::{LinkClass, Peer, PeerKind, Role, Roster, Site};
-use meshdrive_roster::{Enrolment, Genesis, Grant, JoinRequest, RosterChange, SiteSettings, is_same_name};
+use meshdrive_roster::{Enrolment, Genesis, Grant, JoinRequest, RosterChange, SiteSettings, find_member, is_same_name};
 use serde::{Deserialize, Serialize};
 
-use crate::membership::service::{BACKGROUND_TIMEOUT, Membership, convert_roster_error};
+use crate::membership::service::{BACKGROUND_TIMEOUT, Membership, convert_consensus_error, convert_roster_error};
 use crate::membership::site_names::check_site_name;
 
 /// Enrols the sender and changes its site's settings.
@@ -61,7 +62,7 @@ impl Membership {
         let roster = self.roster.get_roster();
         if !is_enrolled(&roster, sender)? {
             // The refusal names another site, which only the holder of a valid ticket may learn.
-            self.check_ticket(&roster, &request)?;
+            self.check_ticket(&roster, &request).await?;
             check_site_name(&roster, &site_name, settings)?;
             self.plan_site_change(&roster, &site_name, settings)?;
         }
@@ -120,7 +121,7 @@ impl Membership {
             return Ok(());
         }
         // A sender without a ticket must not cause any message to the acceptors.
-        self.check_ticket(&roster, &request)?;
+        self.check_ticket(&roster, &request).await?;
         if self.read_wall_time(BACKGROUND_TIMEOUT).await?.latest > request.ticket.terms.expires_at {
             return Err(DriveError::Forbidden("the ticket has expired; ask an admin for a new one".to_owned()));
         }
@@ -128,20 +129,31 @@ impl Membership {
             if is_enrolled(roster, request.peer.public_key)? {
                 return Ok(None);
             }
-            let grant = Grant::seal(
-                roster.drive_id,
-                roster.key_version,
-                &self.get_current_key(roster)?,
-                &request.peer.grant_key,
-            );
+            let grant = match find_member(roster, &request.peer.member).is_some_and(|member| roster.is_guest(member)) {
+                true => Ok(Grant::EMPTY),
+                false => Grant::seal(
+                    roster.drive_id,
+                    roster.key_version,
+                    &self.get_current_key(roster)?,
+                    &request.peer.grant_key,
+                ),
+            };
             let enrolment = Enrolment { request: request.clone(), grant: grant.map_err(convert_roster_error)? };
             Ok(Some(RosterChange::Enrol(Box::new(enrolment))))
         };
         self.commit_change(BACKGROUND_TIMEOUT, build_change).await.map(drop)
     }
 
-    fn check_ticket(&self, roster: &Roster, request: &JoinRequest) -> DriveResult<()> {
+    async fn check_ticket(&self, roster: &Roster, request: &JoinRequest) -> DriveResult<()> {
         request.authorize(roster, &*self.environment.signer).map_err(convert_roster_error)?;
+        // Only its record makes a restricted ticket valid, and that may not have arrived yet.
+        if request.ticket.terms.key_version == 0 && self.roster.check_ticket(&request.ticket.terms).is_err() {
+            self.consensus
+                .reader
+                .read_latest(LogId::Roster, BACKGROUND_TIMEOUT)
+                .await
+                .map_err(convert_consensus_error)?;
+        }
         self.roster.check_ticket(&request.ticket.terms).map_err(convert_roster_error)
     }
 

@@ -6,33 +6,18 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{join_all, select_ok};
 use meshdrive_core::codec::{hash_value, truncate_hash};
-use meshdrive_core::content::REPLICA_COUNT;
 use meshdrive_core::ids::{PeerId, RequestId};
 use meshdrive_core::interface::{DriveError, DriveResult, RemovalRequest};
 use meshdrive_core::roster::Roster;
-use meshdrive_roster::{RosterChange, is_same_name, keeps_quorum, list_served_shards};
+use meshdrive_roster::{RosterChange, is_same_name, keeps_quorum};
 
 use crate::membership::pending_removals::POLL_INTERVAL;
-use crate::membership::reporting::{RECOVERY_ADVICE, format_peer_names};
+use crate::membership::reporting::{RECOVERY_ADVICE, format_peer_names, is_acceptor, is_loss_recoverable};
 use crate::membership::service::{Membership, convert_roster_error};
 use crate::membership::wall_clock::WallTimeRequest;
 
 /// The timeout for a reply of a server that is said to be lost: a handshake and a round trip on the slowest path.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(4);
-
-/// Returns whether the servers other than `lost_servers` have every confirmed save and roster record between them.
-///
-/// A save is on [`REPLICA_COUNT`] servers, and a roster record on a quorum of the roster's acceptors.
-pub(crate) fn is_loss_recoverable(roster: &Roster, lost_servers: &[PeerId]) -> bool {
-    let lost_acceptors = lost_servers.iter().filter(|&&server| is_acceptor(roster, server));
-    let mut roster_sets = roster.roster_shard.get_active_sets().iter();
-    lost_acceptors.count() < REPLICA_COUNT
-        && !roster_sets.any(|set| set.has_quorum(|server| lost_servers.contains(&server)))
-}
-
-fn is_acceptor(roster: &Roster, server: PeerId) -> bool {
-    !list_served_shards(roster, server).is_empty()
-}
 
 impl Membership {
     /// Signs that the servers of `request` are lost. It refuses a reachable acceptor, whose votes would be ignored.

@@ -2,6 +2,7 @@
 //!
 //! Every peer runs a [`Membership`]. It commits roster changes through the commit protocol and performs no I/O itself.
 
+mod access;
 mod admin_calls;
 mod audit;
 mod boot_history;
@@ -9,10 +10,13 @@ mod boot_ids;
 mod boot_registry;
 mod cutover;
 mod deleted_volumes;
+mod expiries;
 mod inbound_sites;
 mod invitations;
 mod joining;
+mod key_sharing;
 mod lost_servers;
+mod names;
 mod open_tickets;
 mod pending_removals;
 mod planning;

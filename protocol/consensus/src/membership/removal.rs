@@ -32,7 +32,8 @@ impl Membership {
         };
         let record = self.commit_call(call, build_change).await?;
         let roster = self.roster.get_roster();
-        if role == Role::Reader {
+        // A former admin loses the keys of the closed volumes.
+        if role == Role::Reader || record.as_ref().is_some_and(|record| record.key_version < roster.key_version) {
             self.wait_for_cutover(&roster, call.timeout).await?;
         }
         // A roster record names the key version of the roster that it changes.

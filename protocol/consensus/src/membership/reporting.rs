@@ -3,12 +3,12 @@
 use std::collections::BTreeSet;
 use std::fmt::Display;
 
-use meshdrive_core::ids::{PeerId, ShardId};
-use meshdrive_core::interface::{MemberInfo, PeerInfo, Problem};
+use meshdrive_core::content::REPLICA_COUNT;
+use meshdrive_core::ids::{MemberId, PeerId, ShardId};
+use meshdrive_core::interface::{GroupInfo, MemberInfo, PeerInfo, Problem};
 use meshdrive_core::roster::{Peer, PeerKind, Role, Roster};
 use meshdrive_roster::{keeps_quorum, list_served_shards};
 
-use crate::membership::lost_servers::is_loss_recoverable;
 use crate::membership::service::Membership;
 
 /// The most names or numbers that one problem lists.
@@ -20,24 +20,47 @@ pub(crate) const RECOVERY_ADVICE: &str =
     "If they are gone for good, an admin must run `meshdrive recover --lost NAME...`.";
 
 impl Membership {
-    /// Returns the members that are not removed.
+    /// Returns the members that this peer may see.
     pub fn list_members(&self) -> Vec<MemberInfo> {
         let roster = self.roster.get_roster();
         let mut peer_names = vec![Vec::new(); roster.members.len()];
         for peer in roster.iterate_peers() {
             peer_names[peer.member.0 as usize].push(peer.name.clone());
         }
-        let members = roster.members.iter().zip(peer_names);
-        members
-            .filter_map(|(member, peers)| {
-                Some(MemberInfo { name: member.name.clone(), role: member.get_role_at(roster.version)?, peers })
+        let describe_member = |id: MemberId| {
+            let member = &roster.members[id.0 as usize];
+            Some(MemberInfo {
+                name: member.name.clone(),
+                role: member.get_role_at(roster.version)?,
+                peers: std::mem::take(&mut peer_names[id.0 as usize]),
+                guest: roster.is_guest(id),
+                expires_ns: roster.access.expiry_times.get(&id).map(|time| time.saturating_mul(1_000_000_000)),
             })
-            .collect()
+        };
+        roster.list_visible_members(self.environment.peer_id).into_iter().filter_map(describe_member).collect()
     }
 
-    /// Returns the peers that are not removed.
+    /// Returns the groups, each with its members that this peer may see. A guest gets only its own.
+    pub fn list_groups(&self) -> Vec<GroupInfo> {
+        let roster = self.roster.get_roster();
+        let names = roster.access.group_names.iter();
+        let mut groups = Vec::from_iter(names.map(|name| GroupInfo { name: name.clone(), members: Vec::new() }));
+        for member in roster.list_visible_members(self.environment.peer_id) {
+            for group in roster.list_groups(member) {
+                groups[group.0 as usize].members.push(roster.members[member.0 as usize].name.clone());
+            }
+        }
+        if let Some(guest) = roster.find_guest(self.environment.peer_id) {
+            groups.retain(|group| group.members.contains(&roster.members[guest.0 as usize].name));
+        }
+        groups
+    }
+
+    /// Returns the servers, and the laptops of the members that this peer may see.
     pub fn list_peers(&self) -> Vec<PeerInfo> {
         let roster = self.roster.get_roster();
+        let members = roster.list_visible_members(self.environment.peer_id);
+        let is_visible = |peer: &&Peer| peer.kind == PeerKind::Server || members.contains(&peer.member);
         let describe_peer = |peer: &Peer| {
             let is_server = peer.kind == PeerKind::Server;
             PeerInfo {
@@ -53,9 +76,10 @@ impl Membership {
                 version: None,
                 stored_bytes: None,
                 last_contact_ns: None,
+                pending_work: None,
             }
         };
-        roster.iterate_peers().map(describe_peer).collect()
+        roster.iterate_peers().filter(is_visible).map(describe_peer).collect()
     }
 
     /// Returns whether this peer knows that it was removed from the drive.
@@ -184,4 +208,18 @@ pub fn format_list(values: Vec<impl Display>) -> String {
         0 => listed,
         omitted_count => format!("{listed} and {omitted_count} more"),
     }
+}
+
+/// Returns whether the servers other than `lost_servers` have every confirmed save and roster record between them.
+///
+/// A save is on [`REPLICA_COUNT`] servers, and a roster record on a quorum of the roster's acceptors.
+pub(crate) fn is_loss_recoverable(roster: &Roster, lost_servers: &[PeerId]) -> bool {
+    let lost_acceptors = lost_servers.iter().filter(|&&server| is_acceptor(roster, server));
+    let mut roster_sets = roster.roster_shard.get_active_sets().iter();
+    lost_acceptors.count() < REPLICA_COUNT
+        && !roster_sets.any(|set| set.has_quorum(|server| lost_servers.contains(&server)))
+}
+
+pub(crate) fn is_acceptor(roster: &Roster, server: PeerId) -> bool {
+    !list_served_shards(roster, server).is_empty()
 }

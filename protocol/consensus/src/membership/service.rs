@@ -89,6 +89,9 @@ impl Membership {
         membership.serve_undone_branches();
         membership.serve_catch_up_state();
         membership.serve_home_key_versions();
+        membership.serve_key_sharing();
+        membership.environment.spawn(membership.clone().share_keys_continuously());
+        membership.environment.spawn(membership.clone().expire_members_continuously());
         membership.environment.spawn(membership.clone().watch_deleted_volumes());
         membership.environment.spawn(membership.clone().time_rotations());
         membership.environment.spawn(membership.clone().register_boot_continuously());

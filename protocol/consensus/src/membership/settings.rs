@@ -1,5 +1,7 @@
 //! Changes the settings of the drive, of a site and of a peer, and purges versions.
 
+use std::sync::Arc;
+
 use meshdrive_core::content::TreeRoot;
 use meshdrive_core::ids::{FileKey, Version};
 use meshdrive_core::interface::{ChangeOptions, DriveResult, DriveSettings, SettingsChange};
@@ -16,14 +18,24 @@ impl Membership {
     }
 
     /// Commits `change`, unless it is in effect.
-    pub async fn change_settings(&self, change: SettingsChange, options: impl Into<ChangeOptions>) -> DriveResult<()> {
+    pub async fn change_settings(
+        self: &Arc<Self>,
+        change: SettingsChange,
+        options: impl Into<ChangeOptions>,
+    ) -> DriveResult<()> {
         let call = self.begin_call("settings", &change, options);
         let build_change = |roster: &Roster| {
             let change = convert_change(roster, &change)?;
             change.iter().try_for_each(|change| self.check_inbound_change(roster, change))?;
             Ok(change)
         };
-        self.commit_call(call, build_change).await.map(drop)
+        let (record, roster) = (self.commit_call(call, build_change).await?, self.roster.get_roster());
+        // A server that leaves a trusted site loses access.
+        if matches!(change, SettingsChange::Peer { .. }) && record.is_some_and(|it| it.key_version < roster.key_version)
+        {
+            self.wait_for_cutover(&roster, call.timeout).await?;
+        }
+        Ok(())
     }
 
     /// Ends the retention period of `version`, which must be superseded. An idempotency key must be unique to the file.

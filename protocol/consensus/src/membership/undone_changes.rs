@@ -20,9 +20,11 @@ use meshdrive_roster::{BranchId, Revocation, RosterChange, UndoneChange};
 use serde::{Deserialize, Serialize};
 
 use crate::membership::admin_calls::AdminCall;
+use crate::membership::audit::describe_access_change;
 use crate::membership::open_tickets::format_ticket_id;
 use crate::membership::reporting::{create_problem, format_list};
 use crate::membership::service::{BACKGROUND_TIMEOUT, Membership};
+use crate::paxos::CommitRequest;
 
 /// The pauses between attempts while a change is pending.
 const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(250), Duration::from_secs(10));
@@ -215,7 +217,13 @@ impl Membership {
                 revoked: self.roster.list_revocation_keys(&terms),
             })),
             Revocation::Purge(file_key, root, version) => Ok(Some(RosterChange::Purge(file_key, root, version))),
+            Revocation::Access(change) => self.add_key_grants(roster, change).map(Some),
         };
+        if matches!(change.revocation, Revocation::Access(_)) {
+            // With this request ID, the change is not pending again after a later grant.
+            let request = CommitRequest { request_id: change.request_id, ..self.build_request(BACKGROUND_TIMEOUT) };
+            return self.commit_request(request, build_change).await.map(drop);
+        }
         if let Revocation::Purge(file_key, root, _) = change.revocation {
             let latest = self.consensus.reader.read_latest(LogId::File(file_key), BACKGROUND_TIMEOUT).await;
             let head = latest.map_err(|error| DriveError::Unavailable(error.to_string()))?.head;
@@ -242,6 +250,7 @@ impl Membership {
                 Revocation::Purge(file_key, _, version) => {
                     ("purge", format!("version {version} of the file with ID {file_key}"))
                 }
+                Revocation::Access(change) => describe_access_change(&roster, change),
             };
             Some(UndoneChangeInfo { action: action.to_owned(), detail, automatic: change.is_automatic(&roster) })
         };
@@ -266,7 +275,7 @@ impl Membership {
         let detail = format!(
             "A restore from backups has undone these changes: {}.{}",
             format_list(changes.iter().map(|change| format!("{} {}", change.action, change.detail)).collect()),
-            if self.roster.has_undone_removal() { " This peer saves nothing meanwhile." } else { "" }
+            if self.roster.has_undone_removal(false) { " This peer saves nothing meanwhile." } else { "" }
         );
         let remedy =
             "Connect an admin's peer, which repeats them. If that does not help, run `meshdrive undone` on it.";

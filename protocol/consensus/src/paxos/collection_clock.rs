@@ -8,22 +8,17 @@ use std::time::Duration;
 
 use meshdrive_core::checkpoints::{HORIZON_DISTANCE, MIN_RECORD_LIFETIME};
 use meshdrive_core::disk_mutex::DiskMutex;
-use meshdrive_core::environment::{MonotonicTime, Table};
+use meshdrive_core::environment::{Environment, MonotonicTime, Table};
 use meshdrive_core::ids::RosterVersion;
-use meshdrive_core::record::LogId;
 use meshdrive_core::roster::RosterPosition;
+use meshdrive_roster::RosterStore;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-
-use crate::paxos::LogReader;
-use crate::paxos::client::STEP_TIMEOUT;
 
 /// Its row with the empty key has the [`State`].
 const COLLECTION_CLOCK: Table = Table(150);
 /// The most uptime that a crash loses.
 const MAX_STORE_INTERVAL: Duration = Duration::from_secs(600);
-/// The pause after a failed read of the roster.
-const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// While nothing becomes due, as after the retention period was raised, the newest observation replaces its predecessor.
 const MAX_OBSERVATION_COUNT: usize = 64;
 
@@ -41,7 +36,8 @@ struct State {
 
 /// One server's uptime, and what it knows of the roster at earlier times.
 pub struct CollectionClock {
-    reader: Arc<LogReader>,
+    environment: Environment,
+    roster: Arc<RosterStore>,
     /// The uptime at the monotonic time of this start.
     start: (Uptime, MonotonicTime),
     state: DiskMutex<State>,
@@ -70,10 +66,10 @@ impl Stamps {
 }
 
 impl CollectionClock {
-    pub(crate) fn new(reader: Arc<LogReader>) -> Self {
-        let state: State = reader.environment.database.get_value(COLLECTION_CLOCK, &[]).unwrap_or_default();
-        let start = (state.uptime, reader.environment.get_time());
-        Self { reader, start, state: DiskMutex::new(state), min_lifetime: MIN_RECORD_LIFETIME.into() }
+    pub(crate) fn new(environment: Environment, roster: Arc<RosterStore>) -> Self {
+        let state: State = environment.database.get_value(COLLECTION_CLOCK, &[]).unwrap_or_default();
+        let start = (state.uptime, environment.get_time());
+        Self { environment, roster, start, state: DiskMutex::new(state), min_lifetime: MIN_RECORD_LIFETIME.into() }
     }
 
     /// Sets how long superseded records last if the retention period is shorter. The default is [`MIN_RECORD_LIFETIME`].
@@ -82,7 +78,7 @@ impl CollectionClock {
     }
 
     fn get_lifetime(&self) -> Duration {
-        Duration::from_secs(self.reader.roster.get_roster().retention_seconds).max(*self.min_lifetime.lock())
+        Duration::from_secs(self.roster.get_roster().retention_seconds).max(*self.min_lifetime.lock())
     }
 
     pub(crate) fn get_checkpoint_interval(&self) -> Duration {
@@ -91,14 +87,14 @@ impl CollectionClock {
 
     /// Returns the stamp for a row that was read before this call.
     pub fn get_uptime(&self) -> Uptime {
-        self.start.0 + (self.reader.environment.get_time() - self.start.1)
+        self.start.0 + (self.environment.get_time() - self.start.1)
     }
 
     fn update_state<T>(&self, update: impl FnOnce(&mut State) -> T) -> T {
         let mut state = self.state.lock();
         state.uptime = self.get_uptime();
         let result = update(&mut state);
-        self.reader.environment.database.put_value(COLLECTION_CLOCK, [], &*state);
+        self.environment.database.put_value(COLLECTION_CLOCK, [], &*state);
         result
     }
 
@@ -117,14 +113,10 @@ impl CollectionClock {
         self.get_checkpoint_interval().min(MAX_STORE_INTERVAL)
     }
 
-    /// Makes the stamps from before this call due, once the horizon has passed the present roster.
-    pub async fn observe_roster(&self) {
-        let (LogReader { environment, roster, .. }, time) = (&*self.reader, self.get_uptime());
-        while self.reader.read_latest(LogId::Roster, STEP_TIMEOUT).await.is_err() {
-            environment.sleep(RETRY_DELAY).await;
-        }
+    /// Records that a quorum read of the roster, which began after `time`, has returned.
+    pub(crate) fn record_roster_read(&self, time: Uptime) {
         self.update_state(|state| {
-            let position = roster.get_roster().get_position();
+            let position = self.roster.get_roster().get_position();
             // Each scope of a checkpoint causes a call.
             let last = state.observations.pop_if(|(_, last)| last.record_id == position.record_id);
             state.observations.truncate(MAX_OBSERVATION_COUNT);
@@ -134,7 +126,7 @@ impl CollectionClock {
 
     /// Returns the time before which all stamps are older than the lifetime, and than the roster record `horizon`.
     pub fn find_due_time(&self, horizon: RosterVersion) -> Uptime {
-        let (roster, lifetime) = (self.reader.roster.get_roster(), self.get_lifetime());
+        let (roster, lifetime) = (self.roster.get_roster(), self.get_lifetime());
         self.update_state(|State { uptime, observations, .. }| {
             observations.retain(|&(_, position)| roster.get_record_id(position.version) == Some(position.record_id));
             let is_due = |&(time, position): &(Uptime, RosterPosition)| {

@@ -46,3 +46,4 @@ pub(crate) use self::recovery::ReadinessSuspension;
 pub use self::recovery::{Recovery, SYNC_BACKOFF};
 pub(crate) use self::roster_lease::ROTATION_DELAY;
 pub use self::roster_lease::{ClockReading, LeaseOffer, RosterLease};
+pub(crate) use self::validation::check_proposer_role;

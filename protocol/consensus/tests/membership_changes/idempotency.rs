@@ -15,7 +15,7 @@ const SIBLING: u32 = 7;
 
 fn create_invitation(drive: &Drive, caller: u32, options: ChangeOptions) -> DriveResult<Ticket> {
     let member = "member-0".to_owned();
-    let request = InvitationRequest { member, role: None, kind: PeerKind::Laptop, max_uses: 1, ttl_seconds: 3600 };
+    let request = InvitationRequest::new(member, PeerKind::Laptop, 3600);
     let invitation = drive.simulation.block_on(drive.get_membership(caller).create_invitation(request, options))?;
     Ok(invitation.ticket.parse().unwrap())
 }

@@ -16,11 +16,9 @@ const TTL: Duration = Duration::from_secs(300);
 
 fn invite_servers(drive: &Drive, caller: u32, member: &str, role: Option<Role>) -> DriveResult<Ticket> {
     let request = InvitationRequest {
-        member: member.to_owned(),
         role,
-        kind: PeerKind::Server,
         max_uses: 6,
-        ttl_seconds: TTL.as_secs(),
+        ..InvitationRequest::new(member.to_owned(), PeerKind::Server, TTL.as_secs())
     };
     Ok(drive
         .simulation

@@ -41,6 +41,7 @@ fn save_file(drive: &Drive, author: u32, file: u128, number: u128) -> bool {
             content: None,
             transaction: None,
             previous_part_version: 0,
+            block_count: 0,
             ancestry: Default::default(),
             manifest: SealedManifest { key_version: context.roster.key_version, ..SealedManifest::default() },
         };
@@ -345,6 +346,25 @@ fn backups_of_retired_servers_do_not_roll_the_roster_back() {
         assert_eq!(drive.get_store(id.0).count_discarded_branches(), 0);
         assert!(drive.get_roster(id.0).version >= position.version && !drive.get_roster(id.0).contradicts(position));
     }
+}
+
+#[test]
+fn half_of_the_acceptors_on_a_later_fork_yield_to_the_branch_that_was_last_extended() {
+    let mut drive = Drive::start(4);
+    let common_backups = create_backups(&drive, drive.list_peers());
+    let [first_backups, second_backups] = [Role::Admin, Role::Reader].map(|role| {
+        restore_backups(&mut drive, &common_backups);
+        drive.simulation.block_on(drive.get_membership(ADMIN).set_role("member-1", role, TIMEOUT)).unwrap();
+        create_backups(&drive, drive.list_peers())
+    });
+    // Both branches begin with an epoch record. The cold start adds one to the first.
+    restore_backups(&mut drive, &first_backups);
+    assert!(save_file(&drive, ADMIN, 1, 1));
+    let old_disks = Vec::from_iter(second_backups.into_iter().filter(|(id, _)| [2, 3].contains(id)));
+    restore_backups(&mut drive, &old_disks);
+    converge_peers(&mut drive);
+    assert_eq!([2, 3, 4, 5].map(|id| drive.get_store(id).count_discarded_branches()), [1, 1, 0, 0]);
+    assert_eq!(describe_latest(&drive, ADMIN, 1), Some((ADMIN, 1)));
 }
 
 /// Gives 6 servers two roster branches that differ in one acceptor, so that each has 3 of its acceptors. Returns the servers

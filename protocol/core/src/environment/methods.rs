@@ -103,6 +103,8 @@ declare_methods! {
     370 FENCE_SHARDS: WritersAndServers,
 
     // metadata::gossip
+    371 FETCH_VOLUME_ROOT: Members,
+    372 STORE_VOLUME_ROOT: Writers,
     400 HEARTBEAT: Servers,
     401 ANNOUNCE_RECORDS: Members,
     402 COMPARE_SHARDS: Servers,
@@ -112,6 +114,9 @@ declare_methods! {
     406 QUERY_CLOSURES: Members,
     407 REPORT_SUSPECT: Servers,
     408 REQUEST_LEASE_OFFER: Writers,
+    409 GET_VOLUME_USAGE: Members,
+    410 LIST_MASS_CHANGES: Writers,
+    411 DISMISS_MASS_CHANGES: Writers,
     430 HINT_HEADS: Servers,
     431 FETCH_HINTED_HEADS: Servers,
     450 UPDATE_PROPOSAL: WritersAndServers,
@@ -152,6 +157,7 @@ declare_methods! {
     850 FETCH_TICKET: Writers,
     851 COMPARE_UNDONE_BRANCHES: Members,
     852 REPORT_UNDONE_BRANCH: Members,
+    880 SHARE_VOLUME_KEYS: Writers,
 
     // blocks::repair
     900 COPY_REPLICA: Servers,
@@ -167,6 +173,7 @@ declare_methods! {
     961 GET_RETAINED_BYTES: Servers,
     970 LIST_OFF_SITE_VERSIONS: Servers,
     971 PLAN_ROLLBACKS: Writers,
+    972 FIND_RESTORED_VERSION: Members,
 
     // drive and node
     1000 FORWARD_APPEND: Writers,

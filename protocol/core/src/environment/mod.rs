@@ -6,6 +6,7 @@
 mod database;
 mod methods;
 mod runtime;
+mod scope_scans;
 mod senders;
 mod transport;
 

@@ -6,10 +6,11 @@ use async_trait::async_trait;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::access::AccessLevel;
 use crate::interface::{
-    AuditPage, DirectoryPage, DriveError, DriveResult, DriveSettings, NewVolume, PageRequest, PinAction, PurgeReport,
-    RelayAddress, RelayReport, ServerPins, SettingsChange, SiteConnectivity, SyncStatus, TicketInfo, UndoneList,
-    VolumeInfo, VolumeSettings, VolumeStatus, WriteOptions,
+    AuditPage, DirectoryPage, DriveError, DriveResult, DriveSettings, GroupInfo, MassChange, MountStatus, NewVolume,
+    PageRequest, PendingWork, PinAction, PurgeReport, RelayAddress, RelayReport, ServerPins, SettingsChange,
+    SiteConnectivity, SyncStatus, TicketInfo, UndoneList, VolumeInfo, VolumeSettings, VolumeStatus, WriteOptions,
 };
 use crate::path::DrivePath;
 pub use crate::roster::{LinkClass, PeerKind, Role};
@@ -37,7 +38,11 @@ pub trait Administration: Send + Sync {
     async fn list_syncs(&self) -> DriveResult<Vec<SyncStatus>>;
     /// Replaces the report with the ID of `status`.
     async fn report_sync(&self, status: SyncStatus) -> DriveResult<()>;
-    /// Returns the members that are not removed.
+    /// Replaces the report with the ID of `status`.
+    async fn report_mount(&self, status: MountStatus) -> DriveResult<()>;
+    /// Removes the mass changes of `peer` from [`Status::mass_changes`], for every admin.
+    async fn dismiss_mass_changes(&self, peer: &str, timeout: Duration) -> DriveResult<()>;
+    /// Returns the members that are not removed. A guest gets only those with whom it shares a volume.
     async fn list_members(&self) -> DriveResult<Vec<MemberInfo>>;
     /// Returns the peers that are not removed.
     async fn list_peers(&self) -> DriveResult<Vec<PeerInfo>>;
@@ -65,17 +70,40 @@ pub trait Administration: Send + Sync {
     async fn get_settings(&self) -> DriveResult<DriveSettings>;
     /// Changes the settings of the drive, a site or a peer.
     async fn change_settings(&self, change: SettingsChange, options: ChangeOptions) -> DriveResult<()>;
-    /// Returns the volumes that are not deleted.
+    /// Returns the volumes that are not deleted, with their usage. Only an admin gets those that it cannot read.
     async fn list_volumes(&self) -> DriveResult<Vec<VolumeInfo>>;
     /// Creates a volume. Repeating the call finishes an interrupted one.
     async fn create_volume(&self, request: NewVolume, timeout: Duration) -> DriveResult<VolumeInfo>;
-    /// Begins to move the home of the volume `name`.
+    /// Changes the volume `name`. The move of a home only begins.
     async fn change_volume(
         &self,
         name: &str,
         settings: VolumeSettings,
         options: ChangeOptions,
     ) -> DriveResult<VolumeInfo>;
+    /// Gives the member or group `principal` the `level` in the volume `name`, or takes it off the list.
+    async fn set_volume_access(
+        &self,
+        name: &str,
+        principal: &str,
+        level: Option<AccessLevel>,
+        options: ChangeOptions,
+    ) -> DriveResult<VolumeInfo>;
+    /// Gives the volume `name`, which has an access list, a new key.
+    async fn rotate_volume_key(&self, name: &str, options: ChangeOptions) -> DriveResult<VolumeInfo>;
+    /// Returns the groups. A guest gets only its own.
+    async fn list_groups(&self) -> DriveResult<Vec<GroupInfo>>;
+    /// Adds `member` to `group`, which it creates if necessary, or takes it out.
+    async fn set_group_member(
+        &self,
+        group: &str,
+        member: &str,
+        is_member: bool,
+        options: ChangeOptions,
+    ) -> DriveResult<()>;
+    /// Sets when the membership of `member` ends, in nanoseconds since 1970, or that it does not.
+    async fn set_member_expiry(&self, member: &str, expires_ns: Option<i64>, options: ChangeOptions)
+    -> DriveResult<()>;
     /// Deletes the empty volume `name`, whose name stays reserved.
     async fn delete_volume(&self, name: &str, timeout: Duration) -> DriveResult<()>;
     /// Returns the tickets with which peers can still join.
@@ -146,6 +174,9 @@ pub struct Status {
     pub peer: String,
     /// The member who owns this peer.
     pub member: String,
+    /// What this peer may do. It is the member's role, but with access lists at most `writer` for a server or an
+    /// unattended laptop. Null after a removal.
+    pub role: Option<Role>,
     /// This peer's site.
     pub site: String,
     /// Server or laptop.
@@ -168,6 +199,9 @@ pub struct Status {
     pub volumes: Vec<VolumeStatus>,
     /// Everything that needs attention.
     pub problems: Vec<Problem>,
+    /// On an admin's peer, the mass changes of the last 7 days that nobody has dismissed.
+    #[serde(default)]
+    pub mass_changes: Vec<MassChange>,
 }
 
 /// The health of one site.
@@ -209,6 +243,11 @@ pub struct MemberInfo {
     pub role: Role,
     /// The names of the member's peers.
     pub peers: Vec<String>,
+    /// Whether the member has only the volumes that list it.
+    #[serde(default)]
+    pub guest: bool,
+    /// When the membership ends, in nanoseconds since 1970.
+    pub expires_ns: Option<i64>,
 }
 
 /// One peer.
@@ -238,6 +277,8 @@ pub struct PeerInfo {
     pub stored_bytes: Option<u64>,
     /// The time of that report, in nanoseconds since 1970. A server reports every 30 s, and a laptop every 10 minutes.
     pub last_contact_ns: Option<i64>,
+    /// What its synchronized directories and mounts had not saved at that report.
+    pub pending_work: Option<PendingWork>,
 }
 
 /// The terms of a ticket.
@@ -256,6 +297,30 @@ pub struct InvitationRequest {
     /// How long the ticket is valid.
     #[schema(minimum = 1, maximum = 31_536_000)]
     pub ttl_seconds: u64,
+    /// Whether a new member is a guest, which has only the volumes that list it.
+    #[serde(default)]
+    pub guest: bool,
+    /// How long the member stays, counted from the invitation.
+    pub member_ttl_seconds: Option<u64>,
+    /// Whether the new laptops are unattended, so that access lists treat them as servers.
+    #[serde(default)]
+    pub unattended: bool,
+}
+
+impl InvitationRequest {
+    /// Returns the terms of a ticket for one peer of `member`, which is a writer if it is new.
+    pub fn new(member: String, kind: PeerKind, ttl_seconds: u64) -> Self {
+        Self {
+            member,
+            role: None,
+            kind,
+            max_uses: 1,
+            ttl_seconds,
+            guest: false,
+            member_ttl_seconds: None,
+            unattended: false,
+        }
+    }
 }
 
 /// A ticket.

@@ -71,6 +71,9 @@ pub enum DriveError {
     /// The paths of a move or file set are not all in the same volume, or all outside the volumes.
     #[error("{0}")]
     CrossesVolumes(String),
+    /// The write would take a volume above its quota.
+    #[error("{0}")]
+    QuotaExceeded(String),
 }
 
 fn describe_version(version: Option<&VersionInfo>) -> String {

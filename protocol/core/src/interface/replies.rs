@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::conflicts::Conflict;
+use crate::entry::ExtendedAttributes;
 use crate::interface::{BaseKind, Etag, FileId, Problem};
 use crate::path::DrivePath;
 
@@ -59,6 +60,9 @@ pub struct VersionInfo {
     pub mode: u32,
     /// Whether the content is the target of a symbolic link.
     pub symlink: bool,
+    /// Absent if there are none.
+    #[serde(default, skip_serializing_if = "ExtendedAttributes::is_empty")]
+    pub extended_attributes: ExtendedAttributes,
     /// How its writer knew the base version. Null for a write without one, and for versions of earlier releases.
     #[serde(default)]
     pub base: Option<BaseKind>,
@@ -126,6 +130,9 @@ pub struct DirectoryEntry {
     pub mode: u32,
     /// Whether the content is the target of a symbolic link.
     pub symlink: bool,
+    /// Absent if there are none.
+    #[serde(default, skip_serializing_if = "ExtendedAttributes::is_empty")]
+    pub extended_attributes: ExtendedAttributes,
     /// Present if the file is a conflict copy.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub conflict: Option<Box<Conflict>>,

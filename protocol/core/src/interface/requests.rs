@@ -10,11 +10,12 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::conflicts::Conflict;
-use crate::entry::ContentId;
+pub use crate::entry::BaseKind;
+use crate::entry::{ContentId, ExtendedAttributes};
 use crate::ids::{DirectoryId, FileKey};
-use crate::interface::{DriveStream, Etag, FileId, TreeMark};
+use crate::interface::{DriveError, DriveResult, DriveStream, Etag, FileId, TreeMark};
 use crate::lineage::Lineage;
-use crate::path::DrivePath;
+use crate::path::{DrivePath, MAX_NAME_BYTES};
 
 /// The longest wait without progress, unless a call names its own.
 pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -100,32 +101,6 @@ pub fn format_history_cursor(file_key: FileKey, version: u64) -> String {
     format!("{}-{version}", file_key.directory)
 }
 
-/// How the writer of a version knew which version its change rests on.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
-#[serde(rename_all = "lowercase")]
-pub enum BaseKind {
-    /// The caller named it.
-    Named,
-    /// Everything that the front end saw fits an edit of the replaced version, or the user has never had the file.
-    Inferred,
-    /// The edit may rest on older content, so the replaced version was kept as a conflict copy.
-    Doubtful,
-}
-
-impl BaseKind {
-    /// Every kind.
-    pub const ALL: [Self; 3] = [Self::Named, Self::Inferred, Self::Doubtful];
-
-    /// Returns the name in the HTTP API.
-    pub fn get_name(self) -> &'static str {
-        match self {
-            Self::Named => "named",
-            Self::Inferred => "inferred",
-            Self::Doubtful => "doubtful",
-        }
-    }
-}
-
 /// File metadata to set in a write.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Attributes {
@@ -141,6 +116,9 @@ pub struct Attributes {
     /// Marks the file as a conflict copy. Default: the mark of the base version.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub conflict: Option<Box<Conflict>>,
+    /// Replaces all extended attributes. Default: those of the base version.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub extended_attributes: Option<ExtendedAttributes>,
     /// Describes the undone version that the write saves again. Only a peer's own process can set it.
     #[serde(skip)]
     pub original: Option<Box<Lineage>>,
@@ -303,4 +281,17 @@ pub struct PageRequest {
     pub cursor: Option<String>,
     /// The most items to return; at most and by default 1,000.
     pub limit: Option<usize>,
+}
+
+impl Conflict {
+    /// Fails unless each field could be a name.
+    pub fn check_names(&self) -> DriveResult<()> {
+        let is_name = |text: &String| (1..=MAX_NAME_BYTES).contains(&text.len()) && !text.contains(['/', '\0']);
+        match [&self.original_name, &self.member].into_iter().chain(&self.other_member).all(is_name) {
+            true => Ok(()),
+            false => Err(DriveError::InvalidRequest(format!(
+                "each field of conflict must have 1 to {MAX_NAME_BYTES} bytes, and no slash or NUL"
+            ))),
+        }
+    }
 }

@@ -1,4 +1,4 @@
-//! The state of a synchronized directory, as its process reports it to its peer.
+//! The state of a synchronized directory or a mount, as its process reports it to its peer.
 
 use std::time::Duration;
 
@@ -31,10 +31,31 @@ pub struct SyncStatus {
     pub saved_count: usize,
     /// The files and directories with a change that has not been saved or fetched.
     pub pending_count: usize,
+    /// Those of them with a local change.
+    #[serde(default)]
+    pub unsaved_count: usize,
     /// The refused edits in the directory.
     pub conflict_count: usize,
     /// At most 1,000 of the entries that are not simply saved.
     pub files: Vec<SyncFile>,
+}
+
+/// The mounts of one user of a machine.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct MountStatus {
+    /// Identifies the directory that stores their unsaved edits.
+    pub id: String,
+    /// The edits whose saves have failed.
+    pub unsaved_count: usize,
+}
+
+/// The sum of the reports that a peer has got from its synchronized directories and mounts.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct PendingWork {
+    /// The local changes that the drive does not have.
+    pub unsaved_count: u64,
+    /// The synchronized directories that wait for their user.
+    pub paused_count: u64,
 }
 
 /// One entry of a synchronized directory.

@@ -194,7 +194,7 @@ impl FromStr for ChangeCursor {
 }
 
 /// The changes below a directory.
-#[derive(Serialize, Deserialize, ToSchema)]
+#[derive(Default, Serialize, Deserialize, ToSchema)]
 pub struct ChangeList {
     /// Newest first.
     pub versions: Vec<VersionInfo>,
@@ -241,7 +241,7 @@ pub struct NamedUsage {
 }
 
 /// The totals of a file, or of a directory with all below it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct TreeUsage {
     /// The path, as it was spelled when it was created.
     pub path: DrivePath,

@@ -5,95 +5,10 @@ use std::str::FromStr;
 
 use hex::FromHex;
 use serde::{Deserialize, Serialize};
-use utoipa::openapi::{RefOr, Schema};
-use utoipa::{PartialSchema, ToSchema};
 
-use crate::epoch::EpochId;
-use crate::ids::{DirectoryId, FileKey, NameHash, Slot, Version};
+pub use crate::etag::Etag;
+use crate::ids::{DirectoryId, FileKey, NameHash, Slot, implement_text_conversions};
 use crate::interface::DriveError;
-use crate::lineage::Ancestor;
-
-/// Identifies one version of a file. Its text is opaque to programs, and includes the quotes.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-#[serde(from = "String", into = "String")]
-pub struct Etag {
-    version: Version,
-    salt: [u8; 8],
-    epoch: EpochId,
-}
-
-impl Etag {
-    /// The etag of the root directory, which has no version. Its text is empty.
-    pub const NONE: Self = Self::new(0, [0; 8]);
-    /// Matches no version. It stands for any text that the drive has not issued.
-    pub const UNMATCHED: Self = Self::new(0, [0xff; 8]);
-
-    /// Returns the etag of `version`, whose manifest's salt begins with `salt`.
-    pub const fn new(version: Version, salt: [u8; 8]) -> Self {
-        Self { version, salt, epoch: EpochId::INITIAL }
-    }
-
-    /// Returns this etag for a version that was saved in the history epoch `epoch`.
-    pub const fn with_epoch(self, epoch: EpochId) -> Self {
-        Self { epoch, ..self }
-    }
-
-    /// Returns the history epoch in which the version was saved. Within one, a file's higher version descends from a lower.
-    pub fn get_epoch(self) -> EpochId {
-        self.epoch
-    }
-
-    /// Returns whether a write with the etag `base` may replace this version: it is that version, or only repetitions
-    /// of a `.shp` have followed it. Those keep the first bytes of its salt.
-    pub fn accepts_base(self, base: Self) -> bool {
-        self.salt == base.salt && self.version >= base.version
-    }
-
-    /// Returns the version number, or 0 for [`Self::NONE`] and [`Self::UNMATCHED`].
-    pub fn get_version(self) -> Version {
-        self.version
-    }
-}
-
-/// Never fails: HTTP requires that an unknown etag fails its precondition, and not the request's validation.
-impl From<&str> for Etag {
-    fn from(text: &str) -> Self {
-        let parse_fields = || {
-            let (version, salt) = text.strip_prefix('"')?.strip_suffix('"')?.split_once('-')?;
-            let (salt, epoch) = salt.split_once('-').unwrap_or((salt, "0"));
-            Some(Self::new(version.parse().ok()?, FromHex::from_hex(salt).ok()?).with_epoch(epoch.parse().ok()?))
-        };
-        if text.is_empty() { Self::NONE } else { parse_fields().unwrap_or(Self::UNMATCHED) }
-    }
-}
-
-impl From<String> for Etag {
-    fn from(text: String) -> Self {
-        text.as_str().into()
-    }
-}
-
-impl fmt::Display for Etag {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match *self {
-            Self::NONE => Ok(()),
-            Self { version, salt, epoch: EpochId::INITIAL } => write!(formatter, "\"{version}-{}\"", hex::encode(salt)),
-            Self { version, salt, epoch } => write!(formatter, "\"{version}-{}-{epoch}\"", hex::encode(salt)),
-        }
-    }
-}
-
-impl From<Etag> for Ancestor {
-    fn from(Etag { version, salt, epoch }: Etag) -> Self {
-        Self { epoch, version, salt }
-    }
-}
-
-impl From<Ancestor> for Etag {
-    fn from(Ancestor { epoch, version, salt }: Ancestor) -> Self {
-        Self { version, salt, epoch }
-    }
-}
 
 /// Identifies the history of one name in one directory. Its text begins with the ID of that directory.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -170,29 +85,7 @@ impl fmt::Display for TreeMark {
     }
 }
 
-macro_rules! implement_text_conversions {
-    ($($name:ident),*) => {$(
-        impl From<$name> for String {
-            fn from(value: $name) -> Self {
-                value.to_string()
-            }
-        }
-
-        impl PartialSchema for $name {
-fn schema() -> RefOr<Schema> { String::schema() }
-}
-
-impl ToSchema for $name {}
-
-impl fmt::Debug for $name {
-            fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-                write!(formatter, "{}({self})", stringify!($name))
-            }
-        }
-    )*};
-}
-
-implement_text_conversions!(Etag, FileId, TreeMark);
+implement_text_conversions!(FileId, TreeMark);
 
 #[cfg(test)]
 mod tests {

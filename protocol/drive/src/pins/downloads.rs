@@ -12,7 +12,8 @@ use meshdrive_core::interface::{DriveError, DriveResult};
 use meshdrive_metadata::gossip::ReadPolicy;
 use meshdrive_metadata::namespace::FileVersion;
 
-use crate::pins::pinned_trees::{PinnedFile, SweepGuard};
+use crate::pins::pinned_files::PinnedFile;
+use crate::pins::pinned_trees::SweepGuard;
 use crate::pins::{ActivePin, PEEK, Pins};
 use crate::reading::{OpenContent, convert_content_error};
 

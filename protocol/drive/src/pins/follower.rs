@@ -282,11 +282,19 @@ impl PinFollower {
     }
 
     /// Leaves the home of `directory` out of a pin of the whole drive if `is_unusable` holds for it, and returns `true` then.
+    /// The same holds for a closed volume whose key has not been granted yet.
     fn omit_home(&mut self, directory: DirectoryId, is_unusable: impl Fn(&MetadataReader, Scope) -> bool) -> bool {
         let roster = self.pins.roster.get_roster();
-        let home = roster.get_directory_volume(directory).filter(|volume| self.path.is_root() && volume.home.is_some());
-        let home = home.filter(|volume| is_unusable(&self.pins.metadata_reader, volume.get_scope()));
+        let home = roster.get_directory_volume(directory).filter(|_| self.path.is_root()).filter(|volume| {
+            volume.home.is_some() && is_unusable(&self.pins.metadata_reader, volume.get_scope())
+                || self.lacks_key(volume)
+        });
         home.map(|volume| self.omitted_homes.insert(volume.id, volume.clone())).is_some()
+    }
+
+    fn lacks_key(&self, volume: &Volume) -> bool {
+        volume.is_closed()
+            && self.pins.roster.get_directory_naming_key(DirectoryId::for_volume_root(volume.id)).is_none()
     }
 
     fn report_omitted_homes(&self) {
@@ -294,8 +302,11 @@ impl PinFollower {
     }
 
     fn has_returned_home(&self) -> bool {
-        let (reader, mut scopes) = (&self.pins.metadata_reader, self.omitted_homes.values().map(Volume::get_scope));
-        scopes.any(|scope| reader.has_caught_up(scope) && !reader.is_scope_cut_off(scope))
+        let (reader, volumes) = (&self.pins.metadata_reader, self.omitted_homes.values());
+        volumes
+            .filter(|volume| !self.lacks_key(volume))
+            .map(Volume::get_scope)
+            .any(|scope| reader.has_caught_up(scope) && !reader.is_scope_cut_off(scope))
     }
 
     async fn list_tree(&mut self, top: DirectoryId, listed: &mut BTreeSet<FileKey>) -> DriveResult<()> {

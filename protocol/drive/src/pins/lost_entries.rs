@@ -10,7 +10,7 @@ use meshdrive_core::ids::{FileKey, PathHash};
 use meshdrive_core::interface::DEFAULT_TIMEOUT;
 
 use crate::pins::Pins;
-use crate::pins::pinned_trees::PinnedFile;
+use crate::pins::pinned_files::PinnedFile;
 
 const MAX_CONCURRENT_FETCHES: usize = 64;
 

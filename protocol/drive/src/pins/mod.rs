@@ -8,6 +8,7 @@ mod follower;
 mod lost_entries;
 mod moved_files;
 mod own_saves;
+mod pinned_files;
 mod pinned_trees;
 mod previous_reads;
 mod previous_trees;
@@ -23,16 +24,16 @@ use std::time::Duration;
 
 use meshdrive_blocks::transfer::BlockService;
 use meshdrive_consensus::heads::HeadStore;
+use meshdrive_core::chunk_store::ChunkStore;
 use meshdrive_core::disk_mutex::DiskMutex;
 use meshdrive_core::entry::SealedManifest;
 use meshdrive_core::environment::{Environment, Table};
 use meshdrive_core::ids::{DirectoryId, FileKey, NameHash, PathHash};
-use meshdrive_core::interface::{Consistency, DEFAULT_TIMEOUT, DriveResult, PinStatus};
+use meshdrive_core::interface::{Consistency, DEFAULT_TIMEOUT, DriveResult, PinStatus, Problem};
 use meshdrive_core::path::DrivePath;
 use meshdrive_metadata::gossip::{MetadataReader, ReadPolicy, Visibility};
 use meshdrive_metadata::namespace::Namespace;
 use meshdrive_roster::RosterStore;
-use meshdrive_store::ChunkStore;
 
 use crate::pins::follower::PinFollower;
 use crate::pins::pinned_trees::PinnedTrees;
@@ -64,7 +65,7 @@ pub struct Pins {
     namespace: Arc<Namespace>,
     metadata_reader: Arc<MetadataReader>,
     block_service: Arc<BlockService>,
-    store: Arc<ChunkStore>,
+    store: Arc<dyn ChunkStore>,
     space: PinSpace,
     pub(crate) trees: Arc<PinnedTrees>,
     previous_trees: PreviousTrees,
@@ -94,7 +95,7 @@ impl Pins {
         namespace: Arc<Namespace>,
         metadata_reader: Arc<MetadataReader>,
         block_service: Arc<BlockService>,
-        store: Arc<ChunkStore>,
+        store: Arc<dyn ChunkStore>,
     ) -> Arc<Self> {
         let trees = PinnedTrees::start(&environment, store.clone());
         let (space, verified_lost_count) = (PinSpace::new(store.clone()), store.get_lost_pin_count().into());
@@ -163,6 +164,14 @@ impl Pins {
             .filter(|pin| pin.progress.lock().successor.is_none())
             .map(|pin| pin.progress.lock().describe_pin(&pin.path, self.is_verified()))
             .collect();
+        for pin in &mut pins {
+            if let Err(error) = self.namespace.check_path_access(&pin.path) {
+                let detail = format!("the pin of /{} cannot be read: {error}", pin.path);
+                let remedy = "Ask an admin for access, or remove the pin with `meshdrive unpin`.".to_owned();
+                (pin.complete, pin.problem) =
+                    (false, Some(Problem { code: "pin_no_access".to_owned(), detail, remedy }));
+            }
+        }
         pins.sort_by(|left, right| left.path.cmp(&right.path));
         pins
     }
@@ -203,7 +212,7 @@ impl Pins {
     }
 
     fn hash_path(&self, path: &DrivePath) -> DriveResult<PathHash> {
-        let hashes = path.hash_ancestors(&self.namespace.get_naming_key()?);
+        let hashes = self.namespace.hash_ancestors(path)?;
         Ok(hashes[hashes.len() - 1])
     }
 }

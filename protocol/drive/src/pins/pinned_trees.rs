@@ -5,20 +5,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use meshdrive_blocks::transfer::TreeWalk;
+use meshdrive_core::chunk_store::{ChunkStore, Retention};
 use meshdrive_core::content::TreeRoot;
 use meshdrive_core::content_tree::ContentError;
 use meshdrive_core::disk_mutex::DiskMutex;
 use meshdrive_core::environment::{Database, Environment, Table};
-use meshdrive_core::ids::{DirectoryId, FileKey, ObjectId, PathHash, Version};
-use meshdrive_store::{ChunkStore, Retention};
-use serde::{Deserialize, Serialize};
+use meshdrive_core::ids::{DirectoryId, FileKey, ObjectId, PathHash};
 use tokio::sync::Notify;
 
+use crate::pins::pinned_files::{PINNED_FILES, PinnedFile};
 use crate::pins::previous_trees::iterate_previous_roots;
-use crate::resaving::{iterate_undone_roots, list_stored_objects};
+use crate::undone_saves::{iterate_undone_roots, list_stored_objects};
 
-/// Maps a pin's path hash and a file key to a [`PinnedFile`].
-pub(super) const PINNED_FILES: Table = Table(101);
 /// Has one row from the end of a sweep until the next change, so that a start need not sweep.
 const SWEPT_MARKER: Table = Table(104);
 /// Lets one sweep serve many replaced versions.
@@ -28,20 +26,12 @@ const SWEEP_PAUSE_FACTOR: u32 = 100;
 /// The duration of a sweep may include a suspend.
 const MAX_SWEEP_PAUSE: Duration = Duration::from_secs(3600);
 
-#[derive(Serialize, Deserialize)]
-pub(crate) struct PinnedFile {
-    pub file_key: FileKey,
-    pub version: Version,
-    pub size: u64,
-    pub root: Option<TreeRoot>,
-}
-
 /// The new objects of one tree. Sweeps spare them while it exists, between their retention and the row that names the tree.
 pub(crate) type SweepGuard = Arc<[ObjectId]>;
 
 pub(crate) struct PinnedTrees {
     database: Arc<dyn Database>,
-    store: Arc<ChunkStore>,
+    store: Arc<dyn ChunkStore>,
     /// The guards that have existed since the last sweep began.
     recent_guards: DiskMutex<Vec<SweepGuard>>,
     sweep_request: Notify,
@@ -54,7 +44,7 @@ fn build_key(pin: PathHash, file_key: FileKey) -> Vec<u8> {
 }
 
 impl PinnedTrees {
-    pub fn start(environment: &Environment, store: Arc<ChunkStore>) -> Arc<Self> {
+    pub fn start(environment: &Environment, store: Arc<dyn ChunkStore>) -> Arc<Self> {
         let database = environment.database.clone();
         let trees = Arc::new(Self {
             database,
@@ -161,7 +151,7 @@ impl PinnedTrees {
     ) -> Result<Vec<ObjectId>, ContentError> {
         let Some(root) = root else { return Ok(Vec::new()) };
         Ok(TreeWalk::new(root, known_root)
-            .list_objects(&self.store)
+            .list_objects(&*self.store)
             .await?
             .into_iter()
             .map(|object| object.id)
@@ -216,7 +206,7 @@ impl PinnedTrees {
         }
         // Likewise, an undone save has its row before the pin takes another version.
         for root in iterate_undone_roots(&*self.database) {
-            marked.extend(list_stored_objects(&self.store, root).await.0);
+            marked.extend(list_stored_objects(&*self.store, root).await.0);
         }
         let mut marked_guard_count = 0;
         for mut page in self.store.iterate_retained_pages(Retention::Pin, None) {

@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::pins::Pins;
-use crate::pins::pinned_trees::{PINNED_FILES, PinnedFile};
+use crate::pins::pinned_files::{PINNED_FILES, PinnedFile};
 
 /// Maps a pin's path hash and a link to a [`PinnedDirectory`].
 const PINNED_DIRECTORIES: Table = Table(102);

@@ -114,8 +114,12 @@ impl PinProgress {
             let detail = format!("the pin of /{path} has lost data of {} of its files", self.damaged.len());
             ("pin_damaged", detail, "Keep this peer connected until it has downloaded them again.")
         } else if !self.omitted_homes.is_empty() {
-            let detail = format!("the pin of /{path} is not updated in these homes: {:?}", self.omitted_homes);
-            ("pin_home_unavailable", detail, "It continues there when their sites are reachable.")
+            let detail = format!("the pin of /{path} is not updated in these volumes: {:?}", self.omitted_homes);
+            (
+                "pin_home_unavailable",
+                detail,
+                "It continues there when their homes are reachable, and this peer has their keys.",
+            )
         } else {
             return None;
         };

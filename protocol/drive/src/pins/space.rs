@@ -3,13 +3,13 @@
 use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 
+use meshdrive_core::chunk_store::{ChunkStore, Retention};
 use meshdrive_core::content_tree::Tree;
 use meshdrive_core::disk_mutex::DiskMutex;
 use meshdrive_core::ids::FileKey;
-use meshdrive_store::{ChunkStore, Retention};
 
 pub(super) struct PinSpace {
-    store: Arc<ChunkStore>,
+    store: Arc<dyn ChunkStore>,
     /// What the running downloads will retain.
     reserved_bytes: DiskMutex<u64>,
 }
@@ -20,7 +20,7 @@ pub(super) struct SpaceReservation<'a> {
 }
 
 impl PinSpace {
-    pub fn new(store: Arc<ChunkStore>) -> Self {
+    pub fn new(store: Arc<dyn ChunkStore>) -> Self {
         Self { store, reserved_bytes: DiskMutex::default() }
     }
 

@@ -19,8 +19,8 @@ use meshdrive_core::record::{LogId, Record};
 use meshdrive_core::roster::PeerKind;
 use meshdrive_metadata::namespace::FileVersion;
 
-use super::undone_saves::UndoneSave;
 use super::{Resaver, STEP_TIMEOUT};
+use crate::undone_saves::UndoneSave;
 
 /// Maps a big-endian shard ID to the last epoch in which this peer has checked it.
 const CHECKED_EPOCHS: Table = Table(121);
@@ -40,6 +40,10 @@ impl Resaver {
     pub(super) fn keep_held_versions(&self, previous_head: &Record, head: &Record, batch: &mut WriteBatch) {
         let Some(file_key) = head.get_file_key().filter(|file_key| !file_key.is_internal()) else { return };
         let (roster, peer_id) = (self.roster.get_roster(), self.environment.peer_id);
+        // A peer without access can neither tell whether a version is superseded, nor save it again.
+        if roster.is_hidden(peer_id, file_key.directory) {
+            return;
+        }
         // A server gets every head of the drive, and its cache serves other peers.
         let entries = match roster.get_peer(peer_id).is_some_and(|peer| peer.kind == PeerKind::Server) {
             true => Vec::from_iter(self.metadata_reader.get_pinned_entry(file_key)),
@@ -154,7 +158,8 @@ impl Resaver {
 
     /// Returns the versions of the log of `head` that reads on this peer may get, now or once its intent is settled.
     fn list_readable_entries(&self, head: &Record) -> Vec<(FileKey, Entry)> {
-        let Some(file_key) = head.get_file_key() else { return Vec::new() };
+        let is_readable = |log: &FileKey| !self.roster.get_roster().is_hidden(self.environment.peer_id, log.directory);
+        let Some(file_key) = head.get_file_key().filter(is_readable) else { return Vec::new() };
         let mut entries = self.metadata_reader.list_held_entries(file_key);
         entries.extend(iterate_entries(head).cloned());
         entries.sort_by_cached_key(|entry| entry.version);

@@ -8,7 +8,6 @@ mod originals;
 mod reports;
 mod rollbacks;
 mod save;
-mod undone_saves;
 mod version_status;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -21,6 +20,7 @@ use meshdrive_blocks::transfer::BlockService;
 use meshdrive_consensus::heads::HeadStore;
 use meshdrive_consensus::membership::Membership;
 use meshdrive_core::certificate::CertifiedRecord;
+use meshdrive_core::chunk_store::ChunkStore;
 use meshdrive_core::entry::{Entry, EntryKind};
 use meshdrive_core::environment::{Environment, MonotonicTime};
 use meshdrive_core::ids::{DirectoryId, FileKey};
@@ -30,14 +30,11 @@ use meshdrive_core::record::{LogId, RecordKind};
 use meshdrive_metadata::gossip::MetadataReader;
 use meshdrive_metadata::namespace::Namespace;
 use meshdrive_roster::{DiscardedBranch, Revocation, RosterStore};
-use meshdrive_store::ChunkStore;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, OnceCell};
 
 use self::originals::UndoneDirectories;
-pub use self::undone_saves::UNDONE_SAVES;
-use self::undone_saves::{RowKey, UndoneSave, group_units, iterate_rows};
-pub(crate) use self::undone_saves::{iterate_undone_roots, list_stored_objects};
+use crate::undone_saves::{RowKey, UNDONE_SAVES, UndoneSave, group_units, iterate_rows, list_stored_objects};
 use crate::{FileSaver, Pins};
 
 const STEP_TIMEOUT: Duration = Duration::from_secs(10);
@@ -68,10 +65,11 @@ pub struct Resaver {
     environment: Environment,
     roster: Arc<RosterStore>,
     heads: Arc<HeadStore>,
-    store: Arc<ChunkStore>,
+    store: Arc<dyn ChunkStore>,
     block_service: Arc<BlockService>,
     metadata_reader: Arc<MetadataReader>,
     namespace: Arc<Namespace>,
+    repair: Arc<Repair>,
     membership: Arc<Membership>,
     liveness: Arc<dyn Liveness>,
     pins: Arc<Pins>,
@@ -97,7 +95,7 @@ pub(crate) struct ResaverServices<'a> {
     pub environment: &'a Environment,
     pub roster: &'a Arc<RosterStore>,
     pub heads: &'a Arc<HeadStore>,
-    pub store: &'a Arc<ChunkStore>,
+    pub store: &'a Arc<dyn ChunkStore>,
     pub block_service: &'a Arc<BlockService>,
     pub metadata_reader: &'a Arc<MetadataReader>,
     pub namespace: &'a Arc<Namespace>,
@@ -121,6 +119,7 @@ impl Resaver {
             block_service: services.block_service.clone(),
             metadata_reader: services.metadata_reader.clone(),
             namespace: services.namespace.clone(),
+            repair: services.repair.clone(),
             membership: services.membership.clone(),
             liveness: services.liveness,
             pins: services.pins.clone(),
@@ -192,7 +191,7 @@ impl Resaver {
                         is_local.get_or_insert(true);
                         continue;
                     };
-                    let (ids, is_complete) = list_stored_objects(&self.store, content.root).await;
+                    let (ids, is_complete) = list_stored_objects(&*self.store, content.root).await;
                     let result = self.pins.trees.retain_objects(ids).await;
                     let result = result.inspect_err(|error| tracing::warn!(%error, "cannot retain an undone save"));
                     // A power loss can leave cache entries whose bytes never reached the disk.
@@ -274,6 +273,9 @@ impl Resaver {
             return;
         }
         let mut saves: Vec<UndoneSave> = keys.iter().filter_map(|key| database.get_value(UNDONE_SAVES, key)).collect();
+        if saves.iter().all(|save| self.is_foreign(save)) {
+            return saves.iter().for_each(|save| self.update_row(&save.key, None));
+        }
         let (mut result, mut age) = (self.check_preconditions(&saves), Duration::ZERO);
         if result.is_ok() {
             let get_start_time = |key| Some(*self.row_states.lock().get_mut(key)?.start_time.get_or_insert(now));
@@ -349,9 +351,21 @@ impl Resaver {
             && !save.entries.iter().any(has_object)
     }
 
+    /// Returns whether this peer has no access to `save`, and only suspects it or has neither its key nor its content.
+    fn is_foreign(&self, save: &UndoneSave) -> bool {
+        let (roster, directory) = (self.roster.get_roster(), save.file_key.directory);
+        let is_undone_volume = directory.get_volume_id().is_some_and(|id| roster.get_volume(id).is_none());
+        let is_useful = |entry: &Entry| {
+            entry.content.as_ref().is_some_and(|content| self.store.contains(content.root.id))
+                || self.open_original(save.file_key, entry).is_ok()
+        };
+        (is_undone_volume || roster.is_hidden(self.environment.peer_id, directory))
+            && (save.is_unconfirmed || !save.entries.iter().any(is_useful))
+    }
+
     async fn is_stored(&self, entry: &Entry) -> bool {
         let Some(content) = &entry.content else { return true };
-        list_stored_objects(&self.store, content.root).await.1
+        list_stored_objects(&*self.store, content.root).await.1
     }
 
     /// Replaces or deletes the row `key`, unless it is deleted already.

@@ -8,26 +8,44 @@ use meshdrive_core::encryption::SecretKey;
 use meshdrive_core::entry::{Entry, EntryKind};
 use meshdrive_core::ids::{DirectoryId, FileKey};
 use meshdrive_core::interface::{Consistency, DriveError, DriveResult};
-use meshdrive_core::path::{DrivePath, MAX_PATH_BYTES};
+use meshdrive_core::path::{DrivePath, LOST_AND_FOUND, MAX_PATH_BYTES};
 use meshdrive_core::roster::{PeerKind, Roster};
 use meshdrive_metadata::gossip::{ReadPolicy, Visibility};
 use meshdrive_metadata::namespace::FileVersion;
 
 use super::Resaver;
-use super::undone_saves::iterate_rows;
-
-/// Takes the files whose directory has no name or cannot be created.
-pub(super) const LOST_AND_FOUND: &str = "lost+found";
+use crate::undone_saves::iterate_rows;
 
 /// An undone version with its decrypted manifest.
 pub(super) struct Original {
     pub version: FileVersion,
     /// The name of the member who saved it.
     pub member: String,
+    /// The closed volume in which it was saved. It is saved again in no other.
+    pub closed_volume: Option<DrivePath>,
 }
 
 /// The parent and the name of each undone directory.
 pub(super) type UndoneDirectories = BTreeMap<DirectoryId, (DirectoryId, String)>;
+
+impl Original {
+    /// Returns the directory that takes this version if its own is gone.
+    pub fn get_fallback_directory(&self) -> DriveResult<DrivePath> {
+        Ok(self.closed_volume.as_ref().unwrap_or(&DrivePath::ROOT).join(LOST_AND_FOUND)?)
+    }
+
+    /// Fails if a save in `parent` would disclose this version, because the restore has undone its closed volume too.
+    pub fn check_destination(&self, roster: &Roster, parent: &DrivePath) -> DriveResult<()> {
+        let is_closed = roster.find_path_volume(parent).is_some_and(|volume| volume.is_closed());
+        match self.closed_volume.as_ref().filter(|volume| !(is_closed && parent.starts_with(volume))) {
+            None => Ok(()),
+            Some(volume) => Err(DriveError::Forbidden(format!(
+                "it belongs in the closed volume {:?}, which an admin must create again",
+                volume.as_str()
+            ))),
+        }
+    }
+}
 
 impl Resaver {
     /// Decrypts the manifest of `entry`. Key versions and peer IDs repeat across roster branches, so each is tried.
@@ -36,23 +54,34 @@ impl Resaver {
         let open = |key: Option<SecretKey>, roster: &Arc<Roster>| {
             let manifest = entry.manifest.open(&key?, (file_key, entry.version)).ok()?;
             DrivePath::ROOT.join(&manifest.name).ok()?;
-            Some((manifest, roster.get_member(roster.get_peer(entry.author)?).name.clone()))
+            let closed_volume = roster.find_closed_volume(file_key.directory).map(|volume| volume.name.parse());
+            Some((
+                manifest,
+                roster.get_member(roster.get_peer(entry.author)?).name.clone(),
+                closed_volume.transpose().ok()?,
+            ))
         };
         let mut branches = self.discarded_branches.lock();
         let load_branch = |index| self.roster.load_discarded_branch(index).ok();
         let branches = branches
             .get_or_insert_with(|| (0..self.roster.count_discarded_branches()).filter_map(load_branch).collect());
-        let (manifest, member) = open(self.roster.get_drive_key(key_version), &current_roster)
-            .or_else(|| {
-                branches.iter_mut().rev().find_map(|branch| open(branch.get_drive_key(key_version), &branch.roster))
-            })
-            .ok_or_else(|| {
-                DriveError::Forbidden(format!("no key of this peer opens version {} of file {file_key}", entry.version))
-            })?;
+        let (manifest, member, closed_volume) =
+            open(self.roster.get_manifest_key(file_key.directory, key_version), &current_roster)
+                .or_else(|| {
+                    branches.iter_mut().rev().find_map(|branch| {
+                        open(branch.get_manifest_key(file_key.directory, key_version), &branch.roster)
+                    })
+                })
+                .ok_or_else(|| {
+                    DriveError::Forbidden(format!(
+                        "no key of this peer opens version {} of file {file_key}",
+                        entry.version
+                    ))
+                })?;
         let mut entry = entry.clone();
         let is_server = |peer| current_roster.get_peer(peer).is_some_and(|peer| peer.kind == PeerKind::Server);
         entry.content.iter_mut().for_each(|content| content.holders.retain(|holder| is_server(holder.peer)));
-        Ok(Original { version: FileVersion { file_key, entry, manifest, is_damaged: false }, member })
+        Ok(Original { version: FileVersion { file_key, entry, manifest, is_damaged: false }, member, closed_volume })
     }
 
     pub(super) fn list_undone_directories(&self) -> UndoneDirectories {

@@ -8,10 +8,11 @@ use meshdrive_consensus::membership::{create_problem, format_list};
 use meshdrive_core::interface::{
     Consistency, DriveError, DriveResult, Problem, UndoneSaveInfo, VersionRef, VersionStatus,
 };
+use meshdrive_core::path::LOST_AND_FOUND;
 
-use super::originals::{LOST_AND_FOUND, Original};
-use super::undone_saves::UndoneSave;
+use super::originals::Original;
 use super::{Resaver, RowState};
+use crate::undone_saves::UndoneSave;
 
 /// The most saves that [`Resaver::list_saves`] describes.
 const MAX_LISTED_COUNT: usize = 10_000;
@@ -72,7 +73,7 @@ impl Resaver {
                 parent.insert(path.ok().flatten().or_else(|| LOST_AND_FOUND.parse().ok()).unwrap_or_default());
             }
             let (manifest, member) = match self.open_original(save.file_key, entry) {
-                Ok(Original { version, member }) => (version.manifest, member),
+                Ok(Original { version, member, .. }) => (version.manifest, member),
                 Err(_) => Default::default(),
             };
             let states = self.row_states.lock();

@@ -2,24 +2,37 @@
 
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
-use meshdrive_blocks::repair::{Repair, Rollback};
+use meshdrive_blocks::repair::Rollback;
 use meshdrive_core::environment::Priority;
 use meshdrive_core::interface::{
-    Consistency, DriveError, DriveResult, FileId, FileSetPart, PartChange, RollbackInfo, RollbackReport,
+    Consistency, DriveError, DriveResult, FileId, FileSetPart, PartChange, RollbackInfo, RollbackReport, VersionRef,
 };
-use meshdrive_core::path::DrivePath;
+use meshdrive_core::path::{DrivePath, LOST_AND_FOUND};
+use meshdrive_metadata::namespace::FileVersion;
 
-use super::originals::LOST_AND_FOUND;
 use super::save::build_part;
 use super::{MAX_CONCURRENT_UNITS, Resaver, STEP_TIMEOUT};
 use crate::reading::OpenContent;
 
 impl Resaver {
     /// Rolls back the next files after `cursor` that need it. A group that fails stays as it is, and a later call repeats it.
-    pub async fn roll_back_files(&self, repair: &Repair, cursor: Option<FileId>) -> DriveResult<RollbackReport> {
-        let page = repair.fetch_rollbacks(cursor.map(|cursor| cursor.0)).await.map_err(DriveError::Unavailable)?;
+    pub async fn roll_back_files(&self, cursor: Option<FileId>) -> DriveResult<RollbackReport> {
+        let page = self.repair.fetch_rollbacks(cursor.map(|cursor| cursor.0)).await.map_err(DriveError::Unavailable)?;
         let groups = stream::iter(page.groups).map(|group| self.roll_back_group(group)).buffered(MAX_CONCURRENT_UNITS);
         Ok(RollbackReport { files: groups.boxed().try_concat().await?, next_cursor: page.next_cursor.map(FileId) })
+    }
+
+    /// Fails if a rollback is going to replace `newest`, whose content is lost, by `version` or by one that supersedes it.
+    pub(super) async fn check_no_rollback(&self, newest: &FileVersion, version: VersionRef) -> DriveResult<()> {
+        let file_key = newest.file_key;
+        let restored = self.repair.fetch_restored_version(file_key).await.map_err(DriveError::Unavailable)?;
+        let restored = restored.map(|entry| self.open_original(file_key, &entry)).transpose()?;
+        // The plan lacks a rollback that has been saved meanwhile.
+        let current = self.namespace.read_newest_version(file_key, STEP_TIMEOUT).await?;
+        let is_pending = restored.is_some_and(|restored| restored.version.supersedes(version))
+            || current.is_some_and(|current| current.entry.version != newest.entry.version);
+        let detail = "the file is not rolled back yet; if `meshdrive recover` has ended, an admin must repeat it";
+        if is_pending { Err(DriveError::Unavailable(detail.to_owned())) } else { Ok(()) }
     }
 
     async fn roll_back_group(&self, group: Vec<Rollback>) -> DriveResult<Vec<RollbackInfo>> {
@@ -66,7 +79,7 @@ impl Resaver {
                 let mut part = build_part(path, base_etag, restored, content.as_ref());
                 // The rollback supersedes no later version, even if a peer has uploaded its content since the plan.
                 let original = part.attributes.original.take();
-                part.attributes.original = original.map(|it| it.with_unread_version(newest.entry.version).into());
+                part.attributes.original = original.map(|it| it.with_rollback(newest.entry.version).into());
                 part
             }
             None => FileSetPart {

@@ -20,10 +20,10 @@ use meshdrive_core::record::LogId;
 use meshdrive_metadata::namespace::FileVersion;
 use meshdrive_roster::Revocation;
 
-use super::originals::{LOST_AND_FOUND, Original, UndoneDirectories};
-use super::undone_saves::{UndoneSave, iterate_rows};
+use super::originals::{Original, UndoneDirectories};
 use super::{Resaver, STEP_TIMEOUT};
 use crate::reading::{OpenContent, stream_plaintext};
+use crate::undone_saves::{UndoneSave, iterate_rows};
 
 /// One file of a unit.
 struct Part {
@@ -98,7 +98,8 @@ impl Resaver {
         match self.save_parts(parts, &paths, is_whole).await {
             // A file has taken the name of a directory, or the path is too long.
             Err(DriveError::PathConflict(_) | DriveError::InvalidRequest(_)) => {
-                self.save_parts(parts, &vec![LOST_AND_FOUND.parse()?; parts.len()], false).await
+                let paths = parts.iter().map(|part| part.original.get_fallback_directory());
+                self.save_parts(parts, &paths.collect::<DriveResult<Vec<_>>>()?, false).await
             }
             result => result,
         }
@@ -189,7 +190,7 @@ impl Resaver {
         match self.find_directory_path(directory, directories, Consistency::Latest, STEP_TIMEOUT).await? {
             Some(path) => Ok(path),
             None if self.are_all_verified() && *directories == self.list_undone_directories() => {
-                Ok(LOST_AND_FOUND.parse()?)
+                part.original.get_fallback_directory()
             }
             None => Err(DriveError::CatchingUp("this peer has not checked the file's directory yet".to_owned())),
         }
@@ -197,6 +198,8 @@ impl Resaver {
 
     /// Saves each of `parts` in the directory at the same index of `parents`.
     async fn save_parts(&self, parts: &[Part], parents: &[DrivePath], is_whole: bool) -> DriveResult<()> {
+        let roster = self.roster.get_roster();
+        parts.iter().zip(parents).try_for_each(|(part, parent)| part.original.check_destination(&roster, parent))?;
         let read_targets = |format_name: &dyn Fn(&str) -> String| {
             let paths = parts
                 .iter()
@@ -236,7 +239,7 @@ impl Resaver {
         let newest = parts.iter().map(|part| &part.original).max_by_key(|original| {
             (original.version.manifest.saved_ns, original.version.entry.version, original.version.file_key)
         });
-        let Some(Original { version, member }) = newest else { return Ok(()) };
+        let Some(Original { version, member, .. }) = newest else { return Ok(()) };
         for copy_number in 1..=MAX_COPY_NUMBER {
             let format_name = |name: &str| format_copy_name(name, version.entry.version, member, copy_number);
             let mut copies = read_targets(&format_name).await?;
@@ -328,6 +331,7 @@ pub(super) fn build_part(
         mode: Some(manifest.mode),
         symlink: Some(manifest.is_symlink),
         conflict: manifest.conflict.clone(),
+        extended_attributes: Some(manifest.extended_attributes.clone()),
         original: Some(Box::new(manifest.lineage.describe_original(*file_key, version.get_etag()))),
         ..Attributes::default()
     };

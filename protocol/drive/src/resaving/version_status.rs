@@ -59,27 +59,34 @@ impl Resaver {
         if status != VersionStatus::Saved || self.is_expired(file_key, number) {
             return Ok(status);
         }
-        let result = self.has_served_successor(file_key, number, &|later| later.supersedes(version), timeout).await;
-        match result {
-            Ok(true) => Ok(status),
-            _ if self.namespace.has_marker(version, timeout).await? => Ok(VersionStatus::SavedAgain),
-            result => result.map(|_| VersionStatus::Undone),
+        let newest = self.namespace.read_newest_version(file_key, timeout).await?;
+        let is_successor = |later: &FileVersion| later.supersedes(version);
+        match self.has_served_successor(newest.as_ref(), number, &is_successor, timeout).await {
+            Ok(true) => return Ok(status),
+            _ if self.namespace.has_marker(version, timeout).await? => return Ok(VersionStatus::SavedAgain),
+            result => result?,
+        };
+        if let Some(newest) =
+            newest.filter(|newest| newest.entry.version > number && self.predates_home_recovery(newest))
+        {
+            self.check_no_rollback(&newest, version).await?;
         }
+        Ok(VersionStatus::Undone)
     }
 
-    /// Returns whether the drive serves a version of `file_key`, from `number` on, for which `is_successor` holds.
+    /// Returns whether the drive serves a version from `number` up to the `newest` of its log for which `is_successor` holds.
     async fn has_served_successor(
         &self,
-        file_key: FileKey,
+        newest: Option<&FileVersion>,
         number: Version,
         is_successor: &(dyn Fn(&FileVersion) -> bool + Sync),
         timeout: Duration,
     ) -> DriveResult<bool> {
-        let Some(newest) = self.namespace.read_newest_version(file_key, timeout).await? else { return Ok(false) };
-        let mut result = if is_successor(&newest) { self.is_served(&newest, timeout).await } else { Ok(false) };
+        let Some(newest) = newest else { return Ok(false) };
+        let mut result = if is_successor(newest) { self.is_served(newest, timeout).await } else { Ok(false) };
         if !matches!(result, Ok(true)) {
             let numbers = number..=(newest.entry.version - 1).min(number + MAX_SUCCESSOR_COUNT);
-            for past in self.namespace.read_past_versions(file_key, numbers, timeout).await? {
+            for past in self.namespace.read_past_versions(newest.file_key, numbers, timeout).await? {
                 let is_rolled_back = self.predates_home_recovery(&past) && !newest.supersedes(past.get_reference());
                 if is_successor(&past) && !is_rolled_back {
                     match self.is_served(&past, timeout).await {
@@ -108,7 +115,8 @@ impl Resaver {
             // Two deletions of one file set name each other.
             let other_part = self.namespace.read_past_versions(destination, number..=number, timeout).await?;
             if !other_part.iter().any(FileVersion::is_tombstone) {
-                return Box::pin(self.has_served_successor(destination, number, &is_successor, timeout)).await;
+                let newest = self.namespace.read_newest_version(destination, timeout).await?;
+                return Box::pin(self.has_served_successor(newest.as_ref(), number, &is_successor, timeout)).await;
             }
         }
         let Some(content) = entry.content.as_ref().filter(|_| !self.is_collectable(version)) else { return Ok(true) };

@@ -49,7 +49,7 @@ pub(super) struct ForwardedAppend {
 }
 
 impl ForwardedAppend {
-    /// Encrypts `body` under `drive_key`, which has `key_version`.
+    /// Encrypts `body` under `drive_key`, which seals the manifests of `file_key` under `key_version`.
     pub fn seal(
         file_key: FileKey,
         request_id: RequestId,
@@ -125,7 +125,8 @@ impl AppendBatcher {
         author: PeerId,
         request: ForwardedAppend,
     ) -> Option<(Entry, Arc<CertifiedRecord>)> {
-        let body = request.open_body(&self.namespace.get_drive_key(request.key_version).ok()?)?;
+        let body = request
+            .open_body(&self.namespace.get_manifest_key(request.file_key.directory, request.key_version).ok()?)?;
         let ForwardedAppend { file_key, request_id, delegation, links, ancestry, departure, .. } = request;
         (links.len().max(ancestry.get_depth()) <= MAX_PATH_BYTES / 2).then_some(())?;
         let _capacity = self.queue_capacity.try_acquire_many(body.len().max(MIN_QUEUE_COST) as u32).ok()?;

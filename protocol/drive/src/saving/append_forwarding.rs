@@ -1,17 +1,18 @@
 //! A writer's side of a hot file.
 //!
 //! Writers take turns of two round trips at a log, so one file admits about 8 saves a second at 60 ms. A writer that
-//! finds a queue forwards its append to one agreed server instead, which commits many in one exclusive period.
+//! finds a queue forwards its append to one agreed peer instead, which commits many in one exclusive period.
 
 use std::pin::pin;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use meshdrive_consensus::paxos::QueueWait;
 use meshdrive_core::environment::MonotonicTime;
 use meshdrive_core::ids::{FileKey, PeerId, Slot, compute_rendezvous_weight};
 use meshdrive_core::interface::{DriveError, DriveResult, VersionInfo, WriteMode};
-use meshdrive_core::roster::{LinkClass, Role, Roster};
+use meshdrive_core::roster::{LinkClass, Roster};
 use meshdrive_metadata::namespace::{PendingWrite, PredictedHead};
 
 use crate::saving::append_batcher::ForwardedAppend;
@@ -35,7 +36,7 @@ const MIN_BATCHER_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long this peer then avoids it.
 const BATCHER_AVOIDANCE_PERIOD: Duration = Duration::from_secs(30);
 
-/// What this peer knows about a server as a batcher.
+/// What this peer knows about a batcher.
 #[derive(Clone, Copy, Default)]
 pub(super) struct BatcherHistory {
     last_success_time: MonotonicTime,
@@ -77,8 +78,11 @@ impl FileSaver {
         let attempts = async {
             let head = write.predict_head().await;
             // A batcher declines the first save after a key rotation.
-            let key_version = self.roster.get_roster().key_version;
+            let key_version = self.get_first_key_version(write.get_file_key());
             let may_forward = head.file.as_ref().is_none_or(|file| file.entry.manifest.key_version >= key_version);
+            // A batcher checks no quota.
+            let may_forward =
+                may_forward && write.try_reserve_quota(head.compute_growth(head.get_size() + body.len() as u64));
             if !may_forward || !self.is_hot(write.get_file_key(), &head) {
                 match self.append_directly(write, head, &body, may_forward, get_remaining_time()?).await? {
                     DirectCommit::Saved(info) => return Ok(*info),
@@ -126,7 +130,7 @@ impl FileSaver {
 
     fn seal_append(&self, write: &PendingWrite<'_>, body: &[u8]) -> DriveResult<ForwardedAppend> {
         let key_version = self.roster.get_roster().key_version;
-        let drive_key = self.namespace.get_drive_key(key_version)?;
+        let drive_key = self.namespace.get_sealing_key(write.get_file_key().directory, key_version)?;
         let delegation = write.sign_delegation(key_version);
         Ok(ForwardedAppend::seal(
             write.get_file_key(),
@@ -179,7 +183,11 @@ impl FileSaver {
     ) -> Forwarding {
         let (file_key, start_time) = (write.get_file_key(), self.environment.get_time());
         let (deadline, mut wait_start_time) = (start_time.saturating_add(timeout), start_time);
-        let mut reply = pin!(self.environment.call_while_live(&*self.liveness, batcher, request, timeout));
+        let is_server = self.roster.get_topology().is_server(batcher);
+        let mut reply = pin!(match is_server {
+            true => self.environment.call_while_live(&*self.liveness, batcher, request, timeout).left_future(),
+            false => self.environment.call(batcher, request, timeout).right_future(),
+        });
         loop {
             match self.environment.run_with_timeout(SLOW_REPLY_TIME, &mut reply).await {
                 Ok(Ok(Some((entry, head)))) => {
@@ -199,6 +207,11 @@ impl FileSaver {
                     return info.map_or(Forwarding::Decided, |info| Forwarding::Saved(Box::new(info)));
                 }
                 Ok(Ok(None)) => return Forwarding::Declined,
+                Ok(Err(_)) if !is_server => {
+                    let avoidance_end_time = self.environment.get_time() + BATCHER_AVOIDANCE_PERIOD;
+                    self.batchers.lock().entry(batcher).or_default().avoidance_end_time = avoidance_end_time;
+                    return Forwarding::Unanswered;
+                }
                 Ok(Err(_)) => {
                     if self.liveness.is_live(batcher) {
                         self.environment
@@ -271,7 +284,7 @@ impl FileSaver {
         })
     }
 
-    /// Returns the server that all writers with the same view of the servers choose.
+    /// Returns the peer that all writers with the same view of the servers choose.
     ///
     /// A batch needs its replicas besides the batcher, which is one server more than a direct commit needs.
     fn choose_batcher(&self, file_key: FileKey) -> Option<PeerId> {
@@ -280,14 +293,21 @@ impl FileSaver {
             .has_spare_server(file_key, None, |server| !self.liveness.is_suspect(server))
             .then_some(())?;
         let roster = self.roster.get_roster();
-        let can_write = |&server: &PeerId| {
-            self.liveness.is_live(server) && roster.get_role_at(server, roster.version) >= Some(Role::Writer)
-        };
-        list_acceptors(&roster, file_key)
-            .iter()
-            .copied()
-            .filter(|&server| can_write(&server) && !self.is_avoided(server))
-            .max_by_key(|server| compute_rendezvous_weight(&file_key, server))
+        let can_write = |&peer: &PeerId| roster.may_write(peer, file_key.directory) && !self.is_avoided(peer);
+        let servers = list_acceptors(&roster, file_key).iter().copied().filter(|&server| self.liveness.is_live(server));
+        let server = servers.filter(can_write).max_by_key(|server| compute_rendezvous_weight(&file_key, server));
+        server.or_else(|| self.find_last_writer(&roster, file_key).filter(can_write))
+    }
+
+    /// Returns the writer of the head of `file_key`, if that is in a closed volume and its link to the acceptors is fast.
+    ///
+    /// It has the key, which the acceptors usually lack. It was online just now, and stays the head's writer while it batches.
+    fn find_last_writer(&self, roster: &Roster, file_key: FileKey) -> Option<PeerId> {
+        let volume = roster.find_closed_volume(file_key.directory)?;
+        let writer = roster.get_peer(self.namespace.get_last_writer(file_key)?)?;
+        let is_near =
+            volume.home.map_or(roster.get_site(writer).link == LinkClass::Fibre, |home| home.site == writer.site);
+        is_near.then_some(writer.id)
     }
 
     /// Returns the longest round trip to the acceptors of `file_key`.

@@ -26,6 +26,8 @@ impl FileSaver {
         let _permit = self.acquire_permit(timeout).await?;
         let has_key = idempotency_key.is_some();
         let (mut writes, mut contents, mut modes, mut total_length) = (Vec::new(), Vec::new(), Vec::new(), 0_u64);
+        // After one lookup has failed, the other parts make none. Each could wait for the whole timeout.
+        let mut may_predict = true;
         while let Some(part) = self
             .namespace
             .confirm_during(
@@ -92,7 +94,9 @@ impl FileSaver {
             writes.push(write);
             if let Some(write) = writes.last().filter(|write| !write.is_saved()) {
                 let staging = async {
-                    self.stage_content(write, write.predict_head().await, mode.clone(), &mut chunker, is_small).await
+                    let head = if may_predict { write.predict_head().await } else { write.assume_unavailable_head() };
+                    may_predict = !head.is_unavailable;
+                    self.stage_content(write, head, mode.clone(), &mut chunker, is_small).await
                 };
                 contents.push(self.namespace.confirm_during(&writes, CONFIRMATION_DELAY, Box::pin(staging)).await?);
             }

@@ -10,6 +10,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use hashlink::LruCache;
+use meshdrive_core::chunk_store::{ChunkStore, Protection};
 use meshdrive_core::content::{Content, TreeRoot};
 use meshdrive_core::content_tree::{Aligner, ContentError, ObjectSource, Tree};
 use meshdrive_core::ids::{FileKey, KeyVersion};
@@ -17,7 +18,6 @@ use meshdrive_core::interface::WriteMode;
 use meshdrive_core::path::DrivePath;
 use meshdrive_core::roster::Roster;
 use meshdrive_metadata::namespace::{FileVersion, PendingWrite, PredictedHead, PreparedContent};
-use meshdrive_store::{ChunkStore, Protection};
 use parking_lot::Mutex;
 
 use crate::saving::FileSaver;
@@ -71,7 +71,7 @@ pub(super) struct OpenReference {
 
 /// Reads the objects that are on this peer, and keeps them there. A download would delay the save.
 pub(super) struct LocalObjects {
-    store: Arc<ChunkStore>,
+    store: Arc<dyn ChunkStore>,
     protection: Protection,
 }
 
@@ -206,6 +206,10 @@ impl FileSaver {
         }
         let mut fallback = None;
         for candidate in self.recent_files.list_candidates(write.get_path(), size) {
+            // A restore may have given the path to a volume with other keys.
+            if !self.roster.get_roster().have_same_keys(candidate.file_key.directory, write.get_file_key().directory) {
+                continue;
+            }
             let Some(mut opened) = self.open_reference(candidate, size).await else { continue };
             if opened.aligner.resembles(chunker.peek_first_chunk()).await {
                 return Some(opened);
@@ -235,13 +239,13 @@ impl FileSaver {
         let (roster, block_service, store) =
             (self.roster.get_roster(), &self.uploader.block_service, self.uploader.store.clone());
         reference.content = block_service.locate_content(reference.file_key, &reference.content, Duration::ZERO).await;
-        if reference.key_version < roster.key_version
+        if reference.key_version < self.get_first_key_version(reference.file_key)
             || self.recent_files.excluded_roots.lock().contains_key(&reference.tree.root)
             || reference.content.count_replicas(|holder| self.liveness.is_live(holder.peer)) == 0
         {
             return None;
         }
-        let objects = Arc::new(LocalObjects { protection: store.protect([]), store });
+        let objects = Arc::new(LocalObjects { protection: store.protect(&[]), store });
         let aligner = Aligner::open(&reference.tree, objects.clone(), roster.chunk_size as usize, size).await.ok()?;
         Some(OpenReference { reference, aligner, objects })
     }

@@ -8,7 +8,7 @@ use futures::FutureExt;
 use futures::future::{OptionFuture, join};
 use meshdrive_blocks::transfer::UploadOptions;
 use meshdrive_consensus::paxos::{QueueWait, SaveAdmission};
-use meshdrive_core::ids::{FileKey, PeerId};
+use meshdrive_core::ids::{FileKey, KeyVersion, PeerId};
 use meshdrive_core::interface::{Attributes, Body, DriveResult, VersionInfo, WriteMode, WriteOptions};
 use meshdrive_core::path::DrivePath;
 use meshdrive_core::record::LogId;
@@ -122,7 +122,16 @@ impl FileSaver {
             Some(head) => head,
             None => write.predict_head().await,
         };
-        if is_large && self.needs_early_check(&write, &head, &mode, &mut chunker).await {
+        let length = chunker.get_length();
+        let predict_growth = |head: &PredictedHead| match (&mode, length) {
+            (WriteMode::Replace | WriteMode::Restore { .. }, Some(length)) => head.compute_growth(length),
+            (WriteMode::Append, Some(length)) => head.compute_growth(head.get_size().saturating_add(length)),
+            _ => 0,
+        };
+        if is_large
+            && (!write.try_reserve_quota(predict_growth(&head))
+                || self.needs_early_check(&write, &head, &mode, &mut chunker).await)
+        {
             if write.has_open_claims() {
                 // Only a confirmed path justifies a refusal.
                 write.resolve_again().await?;
@@ -136,6 +145,7 @@ impl FileSaver {
                 return write.acknowledge_commit(&earlier_commit).await;
             }
             head = write.predict_head().await;
+            write.reserve_quota(predict_growth(&head)).await?;
         }
         let delay = if chunker.peek_whole_body().is_some() { CONFIRMATION_DELAY } else { Duration::ZERO };
         let lookup = OptionFuture::from(needs_lookup.then(|| write.predict_head()));
@@ -252,7 +262,7 @@ impl FileSaver {
         let options = UploadOptions {
             file_key: write.get_file_key(),
             author: None,
-            path_hashes: write.get_path().hash_ancestors(&self.namespace.get_naming_key()?),
+            path_hashes: self.namespace.hash_ancestors(write.get_path())?,
             base: match &reference {
                 Some(open) => Some(open.reference.content.clone()),
                 None => base.as_ref().filter(|_| reuses_base(&mode)).and_then(|base| base.entry.content.clone()),
@@ -264,11 +274,17 @@ impl FileSaver {
         let roster = self.roster.get_roster();
         let is_long =
             options.length.is_none_or(|length| length > MAX_UNRESUMABLE_CHUNKS * u64::from(roster.chunk_size));
-        let resumption = is_long
-            .then(|| Resumption::begin(&self.environment, &self.active_uploads, options.file_key, roster.key_version));
+        let resumption = is_long.then(|| {
+            Resumption::begin(
+                &self.environment,
+                &self.active_uploads,
+                options.file_key,
+                self.get_first_key_version(options.file_key),
+            )
+        });
         let body = self.uploader.upload_body(options, chunker, reference, resumption.flatten()).await?;
         let mut content = StagedContent::new(body, mode, is_contended);
-        let key_version = self.roster.get_roster().key_version;
+        let key_version = self.get_first_key_version(write.get_file_key());
         content.start_build(base.as_ref(), key_version, head_slot);
         if kind == CommitKind::FastAlone {
             content.allow_fetched_receipts();
@@ -277,6 +293,14 @@ impl FileSaver {
             content.follow_proposals(self.namespace.clone(), key_version, head_slot);
         }
         Ok(content)
+    }
+
+    /// Returns the [`LogState::first_key_version`] that the next version of `file_key` will probably have.
+    ///
+    /// [`LogState::first_key_version`]: meshdrive_metadata::namespace::LogState::first_key_version
+    pub(super) fn get_first_key_version(&self, file_key: FileKey) -> KeyVersion {
+        let roster = self.roster.get_roster();
+        roster.get_first_key_version(file_key.directory, roster.key_version)
     }
 
     /// Returns the acceptors of `file_key` if its next version can be committed fast, and otherwise none.
@@ -312,7 +336,7 @@ impl FileSaver {
             };
             let draft = async {
                 let base = write.check_file_base(&state)?;
-                write.seal_file(&state, content.build_for_state(base, &state).await?)
+                write.seal_file(&state, content.build_for_state(base, &state).await?).await
             };
             let draft = draft.await;
             commit.propose_during(draft, content.wait_for_receipts().map(|content| content.is_some())).await?;

@@ -39,7 +39,7 @@ fn is_quick_to_build(base: &FileVersion, key_version: KeyVersion) -> bool {
 }
 
 /// The content of one write. It is built for the predicted base at once, and again only if the commit finds another
-/// head or key version.
+/// head or key. Each `key_version` here is a [`LogState::first_key_version`].
 pub(crate) struct StagedContent {
     environment: Environment,
     state: Arc<Mutex<BuildState>>,
@@ -107,7 +107,7 @@ impl StagedContent {
         let mut state = self.state.lock();
         let base = state.select_base(base);
         state.predict_build(base, key_version, head_slot);
-        let is_key_current = base.is_none_or(|base| base.entry.manifest.key_version == key_version);
+        let is_key_current = base.is_none_or(|base| base.entry.manifest.key_version >= key_version);
         let size =
             base.map_or(0, |base| base.manifest.size).max(state.body.chunks.iter().map(|chunk| chunk.size).sum());
         let upload = &state.body.upload;
@@ -296,7 +296,7 @@ impl BuildState {
 #[async_trait]
 impl ContentBuilder for StagedContent {
     async fn build_for_state(&mut self, base: Option<&FileVersion>, state: &LogState) -> DriveResult<PreparedContent> {
-        let LogState { key_version, head_slot, .. } = *state;
+        let LogState { first_key_version: key_version, head_slot, .. } = *state;
         self.state.lock().proposed_slot = head_slot + 1;
         if let Some(voters) = &state.fast_voters {
             let Build { voter_content, result, .. } = self.state.lock().get_build(base, key_version, head_slot).clone();

@@ -11,6 +11,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::OptionFuture;
 use meshdrive_blocks::transfer::{BlockService, Upload, UploadOptions};
+use meshdrive_core::chunk_store::ChunkStore;
 use meshdrive_core::content::{Content, TreeRoot};
 use meshdrive_core::content_tree::{ContentError, ObjectSource, Tree};
 use meshdrive_core::entry::Entry;
@@ -20,7 +21,6 @@ use meshdrive_core::interface::{Body, DriveError, DriveResult, WriteMode};
 use meshdrive_core::liveness::Liveness;
 use meshdrive_metadata::namespace::{ContentCopier, FileVersion, PreparedContent};
 use meshdrive_roster::RosterStore;
-use meshdrive_store::ChunkStore;
 use tokio::sync::Semaphore;
 
 use self::recent_copies::RecentCopies;
@@ -41,7 +41,7 @@ const MAX_LONG_ENCRYPTIONS: usize = 4;
 #[derive(Clone)]
 pub(crate) struct Uploader {
     pub block_service: Arc<BlockService>,
-    pub store: Arc<ChunkStore>,
+    pub store: Arc<dyn ChunkStore>,
     roster: Arc<RosterStore>,
     liveness: Arc<dyn Liveness>,
     encoder: Arc<Encoder>,
@@ -82,7 +82,7 @@ impl ObjectSource for BodyObjects {
 impl Uploader {
     pub fn start(
         block_service: Arc<BlockService>,
-        store: Arc<ChunkStore>,
+        store: Arc<dyn ChunkStore>,
         roster: Arc<RosterStore>,
         liveness: Arc<dyn Liveness>,
     ) -> Arc<Self> {
@@ -247,7 +247,8 @@ impl Uploader {
             length: Some(0),
             timeout,
         };
-        if source.entry.manifest.key_version < key_version {
+        let has_same_keys = self.roster.get_roster().have_same_keys(source.file_key.directory, destination.directory);
+        if source.entry.manifest.key_version < key_version || !has_same_keys {
             let key = (destination, content.tree.root, key_version);
             let recent_tree = self.recent_copies.take_tree(&key);
             let is_long_encryption = recent_tree.is_none() && content.tree.size > MAX_SHORT_FILE_BYTES;

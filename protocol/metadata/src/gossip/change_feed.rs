@@ -11,7 +11,7 @@ use meshdrive_core::ids::{DirectoryId, FileKey, Version};
 use meshdrive_core::path::fold_name;
 use meshdrive_core::record::RecordKind;
 use meshdrive_core::roster::Roster;
-use meshdrive_core::volumes::Scope;
+use meshdrive_core::volumes::{Scope, Volume};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::mpsc;
 
@@ -198,6 +198,15 @@ impl ChangeFeed {
     /// Tells every consumer that it may have missed a change in `scope`, unless it needs none.
     pub fn end_scope_streams(&self, roster: &Roster, scope: Scope) {
         self.watchers.lock().retain(|watcher| !watcher.is_watching_scope(roster, scope));
+    }
+
+    /// Ends the streams that cover any path of `volume`.
+    pub(crate) fn end_volume_streams(&self, volume: &Volume) {
+        let name = fold_name(&volume.name);
+        self.watchers.lock().retain(|watcher| match watcher.first_tree {
+            DirectoryId::ROOT => watcher.prefix.as_ref().is_some_and(|prefix| !is_concerned(prefix, &name)),
+            tree => tree.get_volume_id() != Some(volume.id),
+        });
     }
 
     /// Tells the watchers of `scope` that they miss a change.

@@ -9,7 +9,7 @@ use futures::future::try_join_all;
 use meshdrive_consensus::heads::{HeadError, HeadStore, Voucher};
 use meshdrive_consensus::paxos::Consensus;
 use meshdrive_core::certificate::CertifiedRecord;
-use meshdrive_core::entry::{Entry, Manifest};
+use meshdrive_core::entry::{DEFAULT_DIRECTORY_MODE, Entry, Manifest};
 use meshdrive_core::environment::{Environment, MonotonicTime, wait_until};
 use meshdrive_core::ids::{DirectoryId, FileKey, PeerId, ShardId};
 use meshdrive_core::liveness::Liveness;
@@ -18,6 +18,7 @@ use crate::gossip::hedging::Hedger;
 use crate::gossip::horizon::Horizon;
 use crate::gossip::metrics::Metrics;
 use crate::gossip::policy::Read;
+use crate::gossip::reported_usage::ReportedUsage;
 use crate::gossip::{ReadError, ServerLiveness};
 
 /// Records that one task verifies, which takes about 5 ms. Larger batches are verified in parallel.
@@ -32,6 +33,7 @@ pub(crate) struct Context {
     pub hedger: Hedger,
     pub horizon: Horizon,
     pub metrics: Metrics,
+    pub reported_usage: ReportedUsage,
 }
 
 impl Context {
@@ -41,7 +43,18 @@ impl Context {
 
     /// Returns `None` if this peer lacks the key of `entry`, or its manifest is damaged.
     pub fn open_manifest(&self, file_key: FileKey, entry: &Entry) -> Option<Manifest> {
-        entry.manifest.open(&self.roster.get_drive_key(entry.manifest.key_version)?, (file_key, entry.version)).ok()
+        match self.roster.get_manifest_key(file_key.directory, entry.manifest.key_version) {
+            Some(key) => entry.manifest.open(&key, (file_key, entry.version)).ok(),
+            None => self.describe_volume_root(file_key, entry),
+        }
+    }
+
+    /// Returns the manifest that a guest, which has no drive key, shows for the root entry of a volume.
+    pub fn describe_volume_root(&self, file_key: FileKey, entry: &Entry) -> Option<Manifest> {
+        let roster = self.roster.get_roster();
+        let volume = roster.find_volume_by_root(file_key).filter(|_| entry.is_volume_root())?;
+        let manifest = Manifest { name: volume.name.clone(), mode: DEFAULT_DIRECTORY_MODE, ..Manifest::default() };
+        roster.is_guest(roster.get_peer(self.environment.peer_id)?.member).then_some(manifest)
     }
 
     pub fn is_server(&self) -> bool {

@@ -12,6 +12,7 @@ use meshdrive_core::ids::{DirectoryId, FileKey, NameHash, Version};
 use meshdrive_core::interface::Consistency;
 use meshdrive_core::record::LogId;
 
+use crate::gossip::context::Context;
 use crate::gossip::messages::Coverage;
 use crate::gossip::policy::Read;
 use crate::gossip::{MetadataReader, ReadError, ReadPolicy};
@@ -19,6 +20,19 @@ use crate::gossip::{MetadataReader, ReadError, ReadPolicy};
 /// Maps a file key to the file key and its floor, until this peer has a head that is at least as new.
 const FLOORS: Table = Table(186);
 const MAX_CONCURRENT_READS: usize = 64;
+
+impl Context {
+    pub(super) fn raise_floor(&self, file_key: FileKey, version: Version, batch: &mut WriteBatch) {
+        if self.get_floor(file_key) < version {
+            batch.put(FLOORS, file_key.to_bytes(), &(file_key, version));
+        }
+    }
+
+    fn get_floor(&self, file_key: FileKey) -> Version {
+        let row = self.environment.database.get_value(FLOORS, &file_key.to_bytes());
+        row.map_or(0, |(_, version): (FileKey, Version)| version)
+    }
+}
 
 impl MetadataReader {
     /// Makes every later read return at least `shown_versions`. A log of `omitted_versions` advances only if its head is
@@ -37,7 +51,7 @@ impl MetadataReader {
             if has_head(file_key) || self.source.get_coverage(file_key) != Coverage::Unknown {
                 known_versions.insert(file_key, version);
             } else {
-                self.raise_floor(file_key, version, &mut batch);
+                self.context.raise_floor(file_key, version, &mut batch);
             }
         }
         if !batch.changes.is_empty() {
@@ -52,21 +66,10 @@ impl MetadataReader {
         entries.try_for_each(async |_| Ok(())).await
     }
 
-    pub(super) fn raise_floor(&self, file_key: FileKey, version: Version, batch: &mut WriteBatch) {
-        if self.get_floor(file_key) < version {
-            batch.put(FLOORS, file_key.to_bytes(), &(file_key, version));
-        }
-    }
-
-    fn get_floor(&self, file_key: FileKey) -> Version {
-        let row = self.context.environment.database.get_value(FLOORS, &file_key.to_bytes());
-        row.map_or(0, |(_, version): (FileKey, Version)| version)
-    }
-
     /// Raises the head of `file_key` to its floor.
     pub(super) async fn reach_floor(&self, file_key: FileKey, read: Read) -> Result<(), ReadError> {
         let (context, log) = (&self.context, LogId::File(file_key));
-        let floor @ 1.. = self.get_floor(file_key) else { return Ok(()) };
+        let floor @ 1.. = self.context.get_floor(file_key) else { return Ok(()) };
         if context.heads.get_head(log).is_none_or(|head| head.get_version() < floor) {
             // A version that a quorum lacks was undone by a restore.
             let timeout = context.environment.get_remaining_time(read.deadline);
@@ -75,7 +78,7 @@ impl MetadataReader {
                 ReadError::Unavailable(format!("version {floor} has not reached this peer: {error}"))
             })?;
         }
-        if self.get_floor(file_key) == floor {
+        if self.context.get_floor(file_key) == floor {
             context.environment.database.delete_value(FLOORS, file_key.to_bytes());
         }
         Ok(())

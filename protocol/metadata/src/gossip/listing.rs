@@ -8,31 +8,17 @@ use meshdrive_core::certificate::CertifiedRecord;
 use meshdrive_core::entry::Entry;
 use meshdrive_core::ids::{BootId, DirectoryId, FileKey, NameHash};
 use meshdrive_core::interface::Consistency;
-use meshdrive_core::record::{Lease, LogId};
+use meshdrive_core::record::LogId;
 
 use crate::gossip::messages::{Coverage, MAX_PAGE_LENGTH};
 use crate::gossip::metadata_reader::RECHECK_INTERVAL;
 use crate::gossip::policy::Read;
 use crate::gossip::view::{Selection, Snapshot, SnapshotEntry};
 use crate::gossip::visibility_filter::{Overrides, Verdict};
-use crate::gossip::{MetadataReader, ReadError, ReadPolicy, Visibility};
+use crate::gossip::{ListedEntry, MetadataReader, ReadError, ReadPolicy, Visibility};
 
 /// A short page reads at least this many logs at a time, since many may be deleted.
 const MIN_SCAN_LENGTH: usize = 64;
-
-/// One name in a directory.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct ListedEntry {
-    /// The name's log.
-    pub file_key: FileKey,
-    /// The visible version.
-    pub entry: Entry,
-    /// `false` if no version passes the visibility filter. Then `entry` is the newest one, of any kind, and only its
-    /// name counts.
-    pub is_available: bool,
-    /// The explicit lease in the newest record. It may have expired.
-    pub lease: Option<Lease>,
-}
 
 /// One page of a directory, in the order of the name hashes.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -146,7 +132,7 @@ impl MetadataReader {
                 if cursor.is_some() {
                     coverage = coverage.min(self.source.get_directory_coverage(directory));
                 }
-                self.publish_range(range, coverage, policy).await?;
+                self.publish_range(range, has_tombstones, coverage, policy).await?;
                 (self.view.create_snapshot(directory), coverage)
             }
         };
@@ -256,15 +242,22 @@ impl MetadataReader {
     }
 
     async fn list_range(&self, range: NameRange, query: PageQuery) -> Result<EntryPage, ReadError> {
-        self.publish_range(range, query.coverage, query.policy).await?;
+        self.publish_range(range, query.has_tombstones, query.coverage, query.policy).await?;
         self.read_snapshot(&self.view.create_snapshot(range.directory), &Overrides::new(), range, query).await
     }
 
     /// Publishes the held logs of `range` as far as possible. It fails if a read with `policy` may not use one's
     /// published entry, unless that is a pin's.
-    async fn publish_range(&self, range: NameRange, coverage: Coverage, policy: ReadPolicy) -> Result<(), ReadError> {
+    async fn publish_range(
+        &self,
+        range: NameRange,
+        has_tombstones: bool,
+        coverage: Coverage,
+        policy: ReadPolicy,
+    ) -> Result<(), ReadError> {
         let (environment, mut read) = (&self.context.environment, self.begin_page(policy));
-        let mut file_keys = self.view.list_held_logs(range.directory, range.after, range.end);
+        let needs_tombstones = has_tombstones && !read.is_offline();
+        let mut file_keys = self.view.list_held_logs(range.directory, range.after, range.end, needs_tombstones);
         while !file_keys.is_empty() {
             let selections = self.view.select_entries(&file_keys, coverage, read).await;
             // The reply to a write names its version, even if the earlier transactions of its log are unknown here.
@@ -375,7 +368,7 @@ impl MetadataReader {
     fn build_listed_entry(&self, log: &SnapshotEntry, verdict: Verdict, read: Read) -> Option<ListedEntry> {
         let &SnapshotEntry { file_key, lease, .. } = log;
         let (entry, is_available) = match verdict {
-            _ if self.context.is_deleted_volume(file_key) => return None,
+            _ if self.context.is_deleted_volume(file_key) || self.context.is_hidden(file_key) => return None,
             Verdict::Visible(entry) | Verdict::Pinned(entry) => (entry, true),
             Verdict::Blocked(entry, _) => (entry, false),
             // A pin needs an unpublished name too, because a head that is older than its subscription causes no event.

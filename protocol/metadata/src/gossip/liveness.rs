@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use event_listener::Event;
 use futures::future::join_all;
+use meshdrive_consensus::membership::{BootHistories, Instability};
 use meshdrive_core::codec::{hash_value, truncate_hash};
 use meshdrive_core::environment::{Environment, MonotonicTime};
 use meshdrive_core::ids::{BootId, PeerId};
@@ -42,6 +43,7 @@ struct Contact {
     report: LiveServers,
     /// Rounds since it last confirmed `report`.
     report_age: u32,
+    is_duplicate: bool,
 }
 
 #[derive(Default)]
@@ -53,6 +55,8 @@ struct State {
     view: LiveServers,
     view_revision: u64,
     down_since: BTreeMap<PeerId, MonotonicTime>,
+    /// Has the boot ID of every message. Periodic samples of `view` can miss one of two periodic senders each time.
+    boot_histories: BootHistories,
 }
 
 impl State {
@@ -128,7 +132,9 @@ impl ServerLiveness {
             (None, Some(previous)) => (previous.report, previous.report_age),
             (report, _) => (report.unwrap_or_default(), 0),
         };
-        state.contacts.insert(server, Contact { boot_id, silent_rounds: 0, report, report_age });
+        let instability = state.boot_histories.observe_peer(server, Some(boot_id), self.environment.get_time());
+        let is_duplicate = matches!(instability, Some((Instability::DuplicateIdentity, _)));
+        state.contacts.insert(server, Contact { boot_id, silent_rounds: 0, report, report_age, is_duplicate });
         if has_changed {
             self.update_view(&mut state);
         }
@@ -270,6 +276,10 @@ impl Liveness for ServerLiveness {
     fn get_downtime(&self, server: PeerId) -> Duration {
         let down_since = self.state.lock().down_since.get(&server).copied();
         down_since.map_or(Duration::ZERO, |since| self.environment.get_time().saturating_sub(since))
+    }
+
+    fn is_duplicate(&self, server: PeerId) -> bool {
+        self.state.lock().contacts.get(&server).is_some_and(|contact| contact.is_duplicate)
     }
 
     fn is_suspect(&self, server: PeerId) -> bool {

@@ -11,7 +11,7 @@ use meshdrive_core::codec::encode;
 use meshdrive_core::entry::Entry;
 use meshdrive_core::environment::{Method, Priority, Request};
 use meshdrive_core::ids::{
-    BootId, DirectoryId, FileKey, KeyVersion, NameHash, PeerId, RosterVersion, ShardId, Slot, Version,
+    BootId, DirectoryId, FileKey, KeyVersion, NameHash, PeerId, RosterVersion, ShardId, Slot, Version, VolumeId,
 };
 use meshdrive_core::roster::RosterPosition;
 use meshdrive_core::volumes::Scope;
@@ -313,6 +313,7 @@ pub(crate) struct Poll {
     pub sync_requests: BTreeMap<Scope, u64>,
     /// Whether another server has been first to deliver changes, so that this one may send watched changes in batches.
     pub is_standby: bool,
+    pub usage_cursor: Option<UsageCursor>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -329,6 +330,8 @@ pub(crate) struct PollReply {
     /// The requests whose quorum syncs have ended and whose changes are all counted, if the poll has any.
     pub completed_sync_requests: BTreeMap<Scope, u64>,
     pub lease_offer: Option<LeaseOffer>,
+    /// It causes no reply by itself.
+    pub usage: Option<UsageReport>,
 }
 
 impl Request for Poll {
@@ -343,4 +346,22 @@ pub(crate) struct RequestLeaseOffer;
 impl Request for RequestLeaseOffer {
     const METHOD: Method = Method::REQUEST_LEASE_OFFER;
     type Reply = Option<LeaseOffer>;
+}
+
+/// The bytes of each volume.
+pub(crate) type Totals = BTreeMap<VolumeId, u64>;
+
+/// Names the totals that a laptop has from one server.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct UsageCursor {
+    /// The session, the roster and the number of unsynced shards, which select the reported volumes.
+    pub selection: (SessionId, RosterVersion, usize),
+    pub revision: u64,
+}
+
+/// The totals of volumes with a quota that have changed since the laptop's cursor.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct UsageReport {
+    pub cursor: UsageCursor,
+    pub totals: Totals,
 }

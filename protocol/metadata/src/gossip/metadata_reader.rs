@@ -27,9 +27,10 @@ use prometheus_client::registry::Registry;
 use self::publisher::EventPublisher;
 use crate::gossip::change_feed::ChangeFeed;
 use crate::gossip::context::{Context, FileSignals};
+use crate::gossip::directory_use::record_use;
 use crate::gossip::dissemination::Disseminator;
 use crate::gossip::hedging::Hedger;
-use crate::gossip::laptop::{LaptopSource, record_use};
+use crate::gossip::laptop::LaptopSource;
 use crate::gossip::messages::{Change, Coverage};
 use crate::gossip::metrics::Metrics;
 use crate::gossip::policy::Read;
@@ -83,7 +84,11 @@ impl MetadataReader {
             hedger,
             horizon,
             metrics: Metrics::default(),
+            reported_usage: Default::default(),
         });
+        if is_server {
+            context.serve_volume_roots();
+        }
         let (feed, changes) = ChangeFeed::new();
         let source: Arc<dyn HeadSource> = match is_server {
             true => ServerSource::start(context.clone(), feed.clone()),
@@ -127,6 +132,7 @@ impl MetadataReader {
         }));
         metadata_reader.watch_undone_heads();
         metadata_reader.follow_checkpoints();
+        context.environment.spawn(metadata_reader.clone().follow_access_changes());
         EventPublisher::start(metadata_reader.clone(), changes);
         metadata_reader
     }
@@ -271,25 +277,21 @@ impl MetadataReader {
         }
     }
 
-    /// Returns whether `file_key` has the root entry of a volume. Any server's head of it serves, with or without a sync.
-    pub(crate) async fn find_volume_root(&self, file_key: FileKey, timeout: Duration) -> bool {
-        let context = &self.context;
-        if context.roster.get_roster().find_volume_by_root(file_key).is_some() && !context.has_volume_root(file_key) {
-            self.refresh_heads(&[file_key], timeout).await;
-        }
-        context.has_volume_root(file_key)
-    }
-
     /// Passes the local head through the visibility filter. One below the read's `min_version` counts as absent: its
     /// checks could outlast the awaited version's arrival.
     pub(crate) async fn evaluate_file(&self, file_key: FileKey, coverage: Coverage, read: Read) -> Verdict {
         let head = self.context.heads.get_head(LogId::File(file_key));
-        if head.map_or(0, |head| get_highest_version(&head)) < read.policy.min_version
+        let has_no_entry = head.as_ref().is_none_or(|head| head.entry.is_none());
+        let root_copy = has_no_entry.then(|| self.context.get_volume_root(file_key)).flatten();
+        if root_copy.as_ref().or(head.as_ref()).map_or(0, |head| get_highest_version(head)) < read.policy.min_version
             || self.context.is_deleted_volume(file_key)
         {
             return Verdict::Absent;
         }
-        self.visibility_filter.evaluate_log(file_key, coverage, read).await
+        match root_copy.and_then(|record| record.entry.clone()) {
+            Some(entry) => Verdict::Visible(entry),
+            None => self.visibility_filter.evaluate_log(file_key, coverage, read).await,
+        }
     }
 
     /// Returns the entry that has the ID `directory`: the directory itself, or what replaced it after its removal.

@@ -5,16 +5,21 @@
 //! and asks its servers for others. On both, [`MetadataReader`] passes each read, listing and event through
 //! the visibility filter. docs/design/gossip.md describes the protocols.
 
+mod access;
 mod change_feed;
+mod checkpoints;
 mod context;
+mod directory_use;
 mod dissemination;
 mod drive_queries;
+mod eviction;
 mod floors;
 mod founding;
 mod head_hints;
 mod hedging;
 mod horizon;
 mod laptop;
+mod listed_entry;
 mod listing;
 mod liveness;
 mod messages;
@@ -22,8 +27,10 @@ mod metadata_reader;
 mod metrics;
 mod outcomes;
 mod past_parts;
+mod pinned_reads;
 mod policy;
 mod proposals;
+mod reported_usage;
 mod scopes;
 mod server;
 mod source;
@@ -31,10 +38,14 @@ mod topology;
 mod undo;
 mod view;
 mod visibility_filter;
+mod volume_roots;
+mod volume_usage;
+mod watermarks;
 
-pub use self::laptop::Eviction;
+pub use self::eviction::Eviction;
+pub use self::listed_entry::ListedEntry;
 pub(crate) use self::listing::EntryPage;
-pub use self::listing::{ListedEntry, ListingCursor};
+pub use self::listing::ListingCursor;
 pub use self::liveness::ServerLiveness;
 pub use self::metadata_reader::MetadataReader;
 pub use self::policy::{ReadError, ReadPolicy, Visibility};

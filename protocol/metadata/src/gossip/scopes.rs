@@ -4,9 +4,8 @@ use std::time::Duration;
 
 use event_listener::Event;
 use meshdrive_core::environment::MonotonicTime;
-use meshdrive_core::ids::{DirectoryId, FileKey, PeerId, ShardId};
+use meshdrive_core::ids::{DirectoryId, PeerId, ShardId};
 use meshdrive_core::liveness::Liveness;
-use meshdrive_core::record::LogId;
 use meshdrive_core::roster::Roster;
 use meshdrive_core::volumes::Scope;
 
@@ -116,18 +115,5 @@ impl Context {
             self.wait_for_condition(changes, deadline.min(now + CUT_OFF_CHECK_INTERVAL), &condition).await;
         }
         true
-    }
-
-    /// Returns whether this peer has the root entry of a volume in the log `file_key`. No version follows it.
-    pub fn has_volume_root(&self, file_key: FileKey) -> bool {
-        self.roster.get_roster().find_volume_by_root(file_key).is_some()
-            && (self.heads.get_head(LogId::File(file_key)))
-                .is_some_and(|head| head.entry.as_ref().is_some_and(|entry| entry.is_volume_root()))
-    }
-
-    /// Returns whether `file_key` has the root entry of a deleted volume, which no read shows.
-    pub fn is_deleted_volume(&self, file_key: FileKey) -> bool {
-        self.roster.get_roster().find_volume_by_root(file_key).is_some_and(|volume| volume.is_deleted)
-            && self.has_volume_root(file_key)
     }
 }

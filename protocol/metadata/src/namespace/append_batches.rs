@@ -18,7 +18,6 @@ use meshdrive_core::environment::MonotonicTime;
 use meshdrive_core::ids::{FileKey, KeyVersion, PeerId, RequestId, RosterVersion, Signature, Slot};
 use meshdrive_core::interface::{DriveError, DriveResult, VersionInfo};
 use meshdrive_core::record::LogId;
-use meshdrive_core::roster::Role;
 
 use crate::namespace::versions::NewVersion;
 use crate::namespace::writes::Probe;
@@ -60,6 +59,11 @@ pub trait AppendBuilder: Sync {
 }
 
 impl Namespace {
+    /// Returns the peer that has written this peer's head of `file_key`.
+    pub fn get_last_writer(&self, file_key: FileKey) -> Option<PeerId> {
+        self.heads.get_head(LogId::File(file_key)).map(|head| head.writer)
+    }
+
     /// Commits the appends of `origins` to an existing file.
     ///
     /// The authors of the appends that the result lacks, or of all after an error, commit them themselves.
@@ -166,7 +170,7 @@ impl BatchBuilder<'_> {
             let AppendOrigin { author, request_id, delegation, .. } = self.origins[index];
             let (roster, verifier) = (&context.roster, &self.namespace.environment.signer);
             let digest = compute_delegation_digest(roster.drive_id, self.file_key, request_id, roster.key_version);
-            roster.get_role_at(author, roster.version) >= Some(Role::Writer)
+            roster.may_write(author, self.file_key.directory)
                 && roster.get_peer(author).is_some_and(|peer| verifier.verify(&peer.public_key, &digest, &delegation))
                 && context.decided_batched.iter().all(|entry| entry.request_id != request_id)
                 && self.origins[..index].iter().all(|earlier| earlier.request_id != request_id)
@@ -177,8 +181,9 @@ impl BatchBuilder<'_> {
             // A retry reports success only once 3 peers have synced a head that includes it.
             return Ok(Draft::Noop);
         }
-        let base =
-            state.get_existing().filter(|base| base.is_file() && base.entry.manifest.key_version == state.key_version);
+        let base = state
+            .get_existing()
+            .filter(|base| base.is_file() && base.entry.manifest.key_version >= state.first_key_version);
         let Some(base) = base.filter(|base| !base.is_damaged) else {
             return Err(DriveError::Unavailable("the file is missing or sealed under an older key".to_owned()));
         };

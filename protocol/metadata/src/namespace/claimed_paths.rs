@@ -5,7 +5,7 @@
 
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::future::{pending, select, try_join_all};
@@ -25,32 +25,6 @@ use crate::namespace::{BaseRule, Namespace, PendingWrite};
 
 /// The longest wait for a head or a grant that only saves a round trip. It covers one over a geostationary link.
 const MAX_LOOKUP_DELAY: Duration = Duration::from_millis(800);
-
-/// The claims of one write. It has none if its path was read at a quorum.
-#[derive(Default)]
-pub(crate) struct PathClaims {
-    links: Vec<LinkClaim>,
-    /// Whether a quorum has attested or confirmed `links` since the call began.
-    is_confirmed: AtomicBool,
-    is_refuted: AtomicBool,
-    /// Whether the log has decided the request, which must then not be repeated in another log.
-    is_decided: AtomicBool,
-}
-
-impl PathClaims {
-    pub fn new(links: Vec<LinkClaim>) -> Self {
-        Self { links, ..Self::default() }
-    }
-
-    /// Returns the links that are neither attested nor confirmed.
-    pub fn get_open_links(&self) -> &[LinkClaim] {
-        if self.is_confirmed.load(Ordering::SeqCst) { &[] } else { &self.links }
-    }
-
-    pub fn record_decision(&self) {
-        self.is_decided.store(true, Ordering::SeqCst);
-    }
-}
 
 impl Namespace {
     /// Like [`Self::begin_write`], but it claims the directories of `path` if it can. The missing ones may only be

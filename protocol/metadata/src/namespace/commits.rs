@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use meshdrive_consensus::paxos::{Commit, CommitRequest, Committed, Draft, QueueWait, Step};
+use meshdrive_consensus::paxos::{BuildContext, Commit, CommitRequest, Committed, Draft, QueueWait, Step};
 use meshdrive_core::entry::EntryKind;
 use meshdrive_core::ids::{Slot, Version};
 use meshdrive_core::interface::{Attributes, DriveResult, Etag, VersionInfo, WriteOptions};
@@ -46,6 +46,20 @@ pub(crate) enum Change<'a> {
     },
 }
 
+impl PendingWrite<'_> {
+    /// Returns the state in `context` once this peer can seal its successor, unless `path_check` has failed.
+    pub(crate) async fn load_state(
+        &self,
+        path_check: DriveResult<()>,
+        context: &BuildContext,
+    ) -> DriveResult<LogState> {
+        path_check?;
+        let (namespace, file_key) = (self.namespace, self.get_file_key());
+        namespace.wait_for_key(file_key.directory, context.roster.key_version, self.options.timeout).await?;
+        Ok(namespace.check_content(namespace.open_log_state(file_key, &self.location.name, context)?).await)
+    }
+}
+
 impl<'a> WriteCommit<'a> {
     fn new(
         write: &'a PendingWrite<'a>,
@@ -58,7 +72,7 @@ impl<'a> WriteCommit<'a> {
 
     /// Returns the state of the log, or the result once the log has the write.
     pub async fn prepare(&mut self) -> DriveResult<WriteStep> {
-        let PendingWrite { namespace, location, .. } = self.write;
+        let namespace = self.write.namespace;
         loop {
             let step = self.commit.prepare().await;
             self.write.record_attestation(&self.commit);
@@ -71,10 +85,10 @@ impl<'a> WriteCommit<'a> {
                 }
             };
             let path_check = if context.fast_voters.is_some() { Ok(()) } else { self.confirm_claims().await };
-            match path_check.and_then(|()| namespace.open_log_state(location.file_key, &location.name, &context)) {
+            match self.write.load_state(path_check, &context).await {
                 Ok(state) => {
                     (self.head_slot, self.is_fast) = (state.head_slot, state.fast_voters.is_some());
-                    return Ok(WriteStep::Build(Box::new(namespace.check_content(state).await)));
+                    return Ok(WriteStep::Build(Box::new(state)));
                 }
                 Err(error) => self.propose(Err(error)).await?,
             }
@@ -175,9 +189,9 @@ impl PendingWrite<'_> {
     }
 
     /// Seals the file with `content` as the successor of `state`.
-    pub fn seal_file(&self, state: &LogState, content: PreparedContent) -> DriveResult<Draft> {
+    pub async fn seal_file(&self, state: &LogState, content: PreparedContent) -> DriveResult<Draft> {
         let empty_file = self.namespace.draft_version(state, EntryKind::File, &self.location.name);
-        self.build_write_draft(state, NewVersion { content, ..empty_file })
+        self.build_content_draft(state, NewVersion { content, ..empty_file }).await
     }
 
     /// Deletes the file.
@@ -192,8 +206,11 @@ impl PendingWrite<'_> {
     /// Saves the existing file or directory with the attributes in the write's options.
     pub async fn commit_attributes(self) -> DriveResult<VersionInfo> {
         let Attributes { modified_ns, mode, symlink, .. } = self.options.attributes;
-        let write = self.with_operation(Operation::SetAttributes { modified_ns, mode, symlink });
-        write.commit_change(Change::Metadata { spelling: None }).await
+        let operation = match self.options.attributes.extended_attributes.clone() {
+            Some(values) => Operation::SetExtendedAttributes { modified_ns, mode, symlink, values },
+            None => Operation::SetAttributes { modified_ns, mode, symlink },
+        };
+        self.with_operation(operation).commit_change(Change::Metadata { spelling: None }).await
     }
 
     pub(crate) async fn commit_change(&self, change: Change<'_>) -> DriveResult<VersionInfo> {

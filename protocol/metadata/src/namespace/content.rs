@@ -16,7 +16,8 @@ use crate::namespace::{FileVersion, LogState};
 /// Supplies the content of one write.
 #[async_trait]
 pub trait ContentBuilder: Send {
-    /// Returns the content that follows `base`, the existing file, for a manifest sealed under `key_version`.
+    /// Returns the content that follows `base`, the existing file, for a manifest under the key that begins at
+    /// `key_version`.
     ///
     /// It is called for each attempt to commit. No key of the result may have been sealed under an older key version.
     /// Its receipts must have been requested after the slot before `head_slot` was decided: a holder may discard an
@@ -30,7 +31,7 @@ pub trait ContentBuilder: Send {
 
     /// Like [`Self::build_content`], but the result may name [`LogState::fast_voters`] as its holders, without receipts.
     async fn build_for_state(&mut self, base: Option<&FileVersion>, state: &LogState) -> DriveResult<PreparedContent> {
-        self.build_content(base, state.key_version, state.head_slot).await
+        self.build_content(base, state.first_key_version, state.head_slot).await
     }
 
     /// Waits for the receipts of the last build, and returns its tree with their holders.
@@ -49,9 +50,10 @@ pub trait VersionRetainer: Send + Sync {
 /// Supplies the content of moves and attribute changes.
 #[async_trait]
 pub trait ContentCopier: Send + Sync {
-    /// Returns the content of `source` with receipts for `destination`, for a manifest sealed under `key_version`.
+    /// Returns the content of `source` with receipts for `destination`, for a manifest under the key that begins at
+    /// `key_version`.
     ///
-    /// It is encrypted again if `source` is sealed under an older key version.
+    /// It is encrypted again if `source` is sealed under another key.
     async fn copy_content(
         &self,
         source: &FileVersion,

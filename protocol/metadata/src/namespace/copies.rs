@@ -93,8 +93,9 @@ impl PendingWrite<'_> {
         let committed = loop {
             match commit.prepare().await? {
                 WriteStep::Build(state) => {
-                    let copy = self.build_copy(&state, original).await;
-                    commit.propose(copy.and_then(|copy| self.build_write_draft(&state, copy))).await?
+                    let draft =
+                        async { self.build_content_draft(&state, self.build_copy(&state, original).await?).await };
+                    commit.propose(draft.await).await?
                 }
                 WriteStep::Committed(committed) => break committed,
             }
@@ -111,7 +112,9 @@ impl PendingWrite<'_> {
         let copy = namespace.copy_version(original, state, name, timeout);
         let mut copy = namespace.run_on_past_content(original, timeout, copy).await?;
         // New keys give it another root object, and a repeated copy or move must still recognize the bytes.
-        if original.entry.manifest.key_version < state.key_version {
+        if original.entry.manifest.key_version < state.first_key_version
+            || !namespace.roster.get_roster().have_same_keys(original.file_key.directory, state.file_key.directory)
+        {
             copy.manifest.content_id = original.get_content_id();
         }
         Ok(copy)

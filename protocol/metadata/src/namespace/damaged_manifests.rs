@@ -52,14 +52,18 @@ impl Namespace {
     /// Like [`Self::open_version`], but it gives a damaged version an empty manifest with `name`, or with its
     /// placeholder name if `name` is empty.
     pub fn open_any_version(&self, file_key: FileKey, entry: Entry, name: &str) -> DriveResult<FileVersion> {
-        let drive_key = self.get_drive_key(entry.manifest.key_version)?;
+        self.check_log_access(file_key)?;
+        if let Some(manifest) = self.metadata_reader.context.describe_volume_root(file_key, &entry) {
+            return Ok(FileVersion { file_key, entry, manifest, is_damaged: false });
+        }
+        let key = self.get_manifest_key(file_key.directory, entry.manifest.key_version)?;
         let is_valid = |manifest: &Manifest| file_key.is_internal() || DrivePath::ROOT.join(&manifest.name).is_ok();
-        let manifest = entry.manifest.open(&drive_key, (file_key, entry.version)).ok().filter(is_valid);
+        let manifest = entry.manifest.open(&key, (file_key, entry.version)).ok().filter(is_valid);
         let is_damaged = manifest.is_none();
         let mode = if entry.directory_id.is_some() { DEFAULT_DIRECTORY_MODE } else { DEFAULT_FILE_MODE };
         let mut manifest = manifest.unwrap_or_else(|| Manifest { name: name.to_owned(), mode, ..Manifest::default() });
         if is_damaged && name.is_empty() {
-            manifest.name = build_placeholder_name(&self.get_naming_key()?, file_key);
+            manifest.name = build_placeholder_name(&self.get_naming_key(file_key.directory)?, file_key);
         }
         Ok(FileVersion { file_key, entry, manifest, is_damaged })
     }

@@ -147,7 +147,8 @@ impl Namespace {
     }
 
     fn open_versions(self: &Arc<Self>, entries: BoxStream<'static, (FileKey, Entry)>) -> DriveStream<FileVersion> {
-        let namespace = self.clone();
+        let (namespace, context) = (self.clone(), self.metadata_reader.context.clone());
+        let entries = entries.filter(move |(file_key, _)| std::future::ready(!context.is_hidden(*file_key)));
         let versions = entries.map(move |(file_key, entry)| namespace.open_any_version(file_key, entry, ""));
         versions.try_filter(|version| std::future::ready(!version.is_damaged)).boxed()
     }

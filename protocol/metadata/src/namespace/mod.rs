@@ -3,6 +3,7 @@
 //! A save is [`Namespace::begin_claimed_write`], which resolves the path, then [`PendingWrite::begin_commit`]. Each attempt
 //! checks the client's base against the head and seals the manifest. A read is [`Namespace::find_version`].
 
+mod access;
 mod acknowledgements;
 mod append_batches;
 mod catalog;
@@ -29,6 +30,9 @@ mod moves;
 mod orphans;
 mod pacing;
 mod past_trees;
+mod path_status;
+mod quota_checks;
+mod quotas;
 mod reads;
 mod replaced_trees;
 mod resolution;
@@ -77,6 +81,7 @@ pub struct Namespace {
     directory_reads: Arc<confirmed_paths::DirectoryReads>,
     move_cache: Arc<moved_retries::MoveCache>,
     pending_grants: Arc<grants::PendingGrants>,
+    own_growth: Arc<quotas::OwnGrowth>,
 }
 
 impl Namespace {
@@ -104,6 +109,7 @@ impl Namespace {
             directory_reads,
             move_cache,
             pending_grants: Arc::default(),
+            own_growth: Arc::default(),
         });
         namespace.start_settlement();
         orphans::OrphanRecovery::start(namespace.clone());

@@ -13,7 +13,7 @@
 //! meets a name with that many *registers* its directory under its key, and searches those that earlier calls have registered.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
@@ -23,14 +23,13 @@ use meshdrive_core::codec::{hash_value, truncate_hash};
 use meshdrive_core::entry::Entry;
 use meshdrive_core::ids::{DirectoryId, FileKey, RequestId, Slot, Version};
 use meshdrive_core::interface::{DriveError, DriveResult, WriteOptions};
-use meshdrive_core::link::LinkClaim;
 use meshdrive_core::path::DrivePath;
 use meshdrive_core::record::{LogId, Record, RecordKind};
 use parking_lot::Mutex;
 
-use crate::namespace::claimed_paths::PathClaims;
 use crate::namespace::confirmed_paths::{ConfirmedPath, PathLink, build_moved_error};
 use crate::namespace::directories::get_confirmed_directory;
+use crate::namespace::path_status::PathStatus;
 use crate::namespace::reads::MAX_PAGE_LENGTH;
 use crate::namespace::resolution::{Directory, Location};
 use crate::namespace::shared_calls::SharedCalls;
@@ -38,7 +37,7 @@ use crate::namespace::{BaseRule, Namespace, PendingWrite};
 
 /// Stored registrations rely on it, so it may rise but not fall.
 const SEARCHED_DIRECTORY_COUNT: usize = 4;
-/// The newest directories of a name are searched too, because a peer of an earlier release registers none.
+/// The newest directories of a name are searched too, because the writes of release 0.1.0 registered none.
 const RECENT_DIRECTORY_COUNT: usize = 3;
 /// Distinguishes a barrier from other no-ops, such as the one that settles an intent.
 const BARRIER_ID_PREFIX: &[u8] = b"barrier";
@@ -84,29 +83,8 @@ impl Default for MoveCache {
     }
 }
 
-/// What a write knows of the validity of its path.
-#[derive(Default)]
-pub(crate) struct PathStatus {
-    /// Each barrier up to this slot of the write's log was decided before the last confirmation of the path.
-    confirmed_slot: AtomicU64,
-    /// Whether a confirmation has found a move.
-    is_moved: AtomicBool,
-    pub claims: PathClaims,
-}
-
-impl PathStatus {
-    pub fn new(confirmed_slot: Slot, claims: Vec<LinkClaim>) -> Self {
-        Self { confirmed_slot: confirmed_slot.into(), is_moved: false.into(), claims: PathClaims::new(claims) }
-    }
-
-    /// Records that the path was current after `slot` of the write's log was decided.
-    pub fn record_confirmation(&self, slot: Slot) {
-        self.confirmed_slot.fetch_max(slot, Ordering::SeqCst);
-    }
-}
-
 /// Returns whether `record`, which has the request ID of a write, is a barrier and not that write.
-fn is_fence(record: &Record) -> bool {
+fn is_barrier(record: &Record) -> bool {
     record.kind == RecordKind::Noop && get_confirmed_directory(record).is_none()
 }
 
@@ -248,7 +226,7 @@ impl PendingWrite<'_> {
         loop {
             let records = namespace.consensus.proposer.find_requests(&request).await;
             let records = records.map_err(|error| namespace.convert_consensus_error(error))?;
-            let is_saved = records.get(&self.request_id).is_some_and(|record| !is_fence(record));
+            let is_saved = records.get(&self.request_id).is_some_and(|record| !is_barrier(record));
             if is_saved || has_barrier || records.contains_key(&barrier_id) {
                 return Ok(is_saved);
             }
@@ -302,7 +280,7 @@ impl PendingWrite<'_> {
 
     /// Fails if `committed` is a barrier with this write's request ID, as format 2 stored them.
     pub(crate) fn check_unfenced(&self, committed: &Committed) -> DriveResult<()> {
-        if !is_fence(&committed.record) {
+        if !is_barrier(&committed.record) {
             return Ok(());
         }
         Err(DriveError::InvalidRequest(format!(
@@ -333,6 +311,7 @@ mod tests {
                 content: None,
                 transaction: None,
                 previous_part_version: 0,
+                block_count: 0,
                 ancestry: Default::default(),
                 manifest: SealedManifest::default(),
             };

@@ -225,7 +225,7 @@ impl TransactionPlan for MovePlan<'_> {
         let (name, timeout) = (&destination.location.name, destination.options.timeout);
         // An encryption under a new key may take long, and the intent would block the source's writers meanwhile.
         self.uncopied_source =
-            (moved.entry.manifest.key_version == states[DESTINATION].key_version).then(|| moved.clone());
+            (moved.entry.manifest.key_version >= states[DESTINATION].first_key_version).then(|| moved.clone());
         let mut copy = match self.uncopied_source {
             Some(_) => NewVersion::from_source(moved, &states[DESTINATION], name),
             None => self.namespace.copy_version(moved, &states[DESTINATION], name, timeout).await?,
@@ -252,7 +252,7 @@ impl TransactionPlan for MovePlan<'_> {
     async fn complete_primary(&mut self, state: &LogState, version: &mut NewVersion) -> DriveResult<()> {
         if let Some(source) = &self.uncopied_source {
             let (copier, timeout) = (&self.namespace.copier, self.writes[DESTINATION].options.timeout);
-            version.content = copier.copy_content(source, state.file_key, state.key_version, timeout).await?;
+            version.content = copier.copy_content(source, state.file_key, state.first_key_version, timeout).await?;
         }
         Ok(())
     }

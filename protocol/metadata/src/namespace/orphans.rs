@@ -1,23 +1,25 @@
 //! Keeps every saved file reachable when its creation races the removal of its directory.
 //!
 //! The two writes go to different logs, so both can succeed. Every server notices the result. The first to
-//! act recreates the directory or, if its name is taken, moves its entries to `lost+found`. If no server may write,
-//! each laptop checks the directories of its own writes.
+//! act recreates the directory or, if its name is taken, moves its entries to `lost+found`. If no server may write
+//! in the volume, each laptop checks the directories of its own writes.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use event_listener::Event;
+use futures::future::select;
 use hashlink::LruCache;
 use meshdrive_consensus::heads::HeadChange;
 use meshdrive_core::entry::{Entry, EntryKind};
-use meshdrive_core::environment::{MonotonicTime, Table, wait_until};
+use meshdrive_core::environment::{MonotonicTime, Table};
 use meshdrive_core::ids::{DirectoryId, FileKey};
 use meshdrive_core::interface::{Consistency, DEFAULT_TIMEOUT, DriveError, DriveResult, WriteOptions};
-use meshdrive_core::path::DrivePath;
+use meshdrive_core::path::{DrivePath, LOST_AND_FOUND};
 use meshdrive_core::record::{Intent, LogId, Record};
-use meshdrive_core::roster::{PeerKind, Role};
+use meshdrive_core::roster::PeerKind;
 use parking_lot::Mutex;
 
 use crate::gossip::ReadPolicy;
@@ -39,7 +41,6 @@ const MOVER_DELAY: Duration = Duration::from_secs(10);
 const MOVER_STAGGER: Duration = Duration::from_secs(2);
 /// Bounds the remembered links at about 300 KB.
 const MAX_RECENT_LINKS: usize = 4096;
-const LOST_AND_FOUND: &str = "lost+found";
 
 pub(crate) struct OrphanRecovery {
     namespace: Arc<Namespace>,
@@ -71,9 +72,11 @@ impl OrphanRecovery {
         let Namespace { environment, roster, .. } = &*self.namespace;
         let roster = roster.get_roster();
         let is_server = roster.get_peer(environment.peer_id).is_some_and(|peer| peer.kind == PeerKind::Server);
-        let is_writer = |peer| roster.get_role_at(peer, roster.version) >= Some(Role::Writer);
+        let is_writer = |peer| roster.may_write(peer, file_key.directory);
         let is_own_write = change.head.writer == environment.peer_id;
-        if !is_server && (!is_own_write || roster.iterate_servers().any(|server| is_writer(server.id))) {
+        if !is_server && (!is_own_write || roster.iterate_servers().any(|server| is_writer(server.id)))
+            || roster.is_hidden(environment.peer_id, file_key.directory)
+        {
             return;
         }
         let parent = (entry.kind != EntryKind::Tombstone).then_some(file_key.directory);
@@ -143,14 +146,20 @@ impl OrphanRecovery {
 
     async fn run_checks(self: Arc<Self>) {
         let environment = &self.namespace.environment;
-        let iterate_suspects = || environment.database.iterate_prefix::<DirectoryId>(SUSPECTED_DIRECTORIES, Vec::new());
+        let iterate_suspects = || {
+            let (roster, suspects) = (
+                self.namespace.roster.get_roster(),
+                environment.database.iterate_prefix::<DirectoryId>(SUSPECTED_DIRECTORIES, Vec::new()),
+            );
+            suspects.filter(move |&(_, directory_id)| roster.may_write(environment.peer_id, directory_id))
+        };
         loop {
-            wait_until(&self.suspicions, || iterate_suspects().next()).await;
-            let roster = self.namespace.roster.get_roster();
-            if roster.get_role_at(environment.peer_id, roster.version) < Some(Role::Writer) {
-                self.namespace.roster.wait_for_version(roster.version + 1).await;
+            let (suspicion, version) = (self.suspicions.listen(), self.namespace.roster.get_roster().version);
+            if iterate_suspects().next().is_none() {
+                select(suspicion, pin!(self.namespace.roster.wait_for_version(version + 1))).await;
                 continue;
             }
+            drop(suspicion);
             let position = self.namespace.find_server_index().unwrap_or(0);
             environment.sleep(environment.generate_jitter(CHECK_DELAY) + CHECK_STAGGER * position as u32).await;
             for (_, directory_id) in iterate_suspects() {

@@ -313,6 +313,7 @@ impl Namespace {
             modified_ns: info.modified_ns,
             mode: info.mode,
             symlink: info.symlink,
+            extended_attributes: info.extended_attributes,
             conflict: info.conflict,
             lease_member: (listed.lease.filter(|_| time_ns.is_none()))
                 .map(|lease| self.get_member_and_peer_names(lease.holder).0),

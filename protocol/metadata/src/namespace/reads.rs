@@ -15,7 +15,6 @@ use meshdrive_core::interface::{
     VersionInfo,
 };
 use meshdrive_core::path::DrivePath;
-use meshdrive_core::record::LogId;
 
 use crate::gossip::{EntryPage, ListedEntry, ReadError, ReadPolicy, Visibility};
 use crate::namespace::confirmed_paths::build_moved_error;
@@ -378,7 +377,7 @@ impl Namespace {
         if versions.is_empty() {
             return Ok((Vec::new(), 0));
         }
-        if let Some(root) = self.heads.get_head(LogId::File(file_key)).filter(|_| self.has_volume_root(file_key)) {
+        if let Some(root) = self.metadata_reader.context.get_volume_root(file_key) {
             let entries = root.entry.iter().filter(|entry| versions.contains(&entry.version));
             return Ok((entries.map(|entry| self.open_version(file_key, entry.clone())).collect::<Result<_, _>>()?, 0));
         }

@@ -6,12 +6,11 @@ use std::time::Duration;
 use meshdrive_core::entry::Entry;
 use meshdrive_core::ids::{DirectoryId, FileKey, Version};
 use meshdrive_core::interface::{Consistency, DriveError, DriveResult, FileId};
-use meshdrive_core::path::{DrivePath, MAX_PATH_BYTES, derive_file_key};
+use meshdrive_core::path::{DrivePath, MAX_PATH_BYTES};
 use meshdrive_core::record::LogId;
 use meshdrive_core::roster::PeerKind;
 
 use crate::gossip::{ReadPolicy, Visibility};
-use crate::namespace::damaged_manifests::resolve_name;
 use crate::namespace::errors::convert_read_error;
 use crate::namespace::{FileVersion, Namespace};
 
@@ -109,7 +108,7 @@ pub(crate) fn split_path(path: &DrivePath) -> DriveResult<(DrivePath, &str)> {
 impl Namespace {
     pub(crate) fn locate_child(&self, directory: &Directory, name: &str) -> DriveResult<Location> {
         Ok(Location {
-            file_key: resolve_name(&self.get_naming_key()?, directory.id, name),
+            file_key: self.resolve_child(directory.id, name)?,
             parent: directory.path.clone(),
             name: name.to_owned(),
             path: directory.path.join(name)?,
@@ -133,6 +132,7 @@ impl Namespace {
     }
 
     pub(crate) async fn read_entry(&self, file_key: FileKey, policy: ReadPolicy) -> DriveResult<Option<Entry>> {
+        self.check_log_access(file_key)?;
         self.metadata_reader.get_entry(file_key, policy).await.map_err(convert_read_error)
     }
 
@@ -142,6 +142,7 @@ impl Namespace {
         directory_id: DirectoryId,
         policy: ReadPolicy,
     ) -> DriveResult<Option<FileVersion>> {
+        self.check_read_access(directory_id)?;
         let found = self.metadata_reader.find_directory(directory_id, policy).await.map_err(convert_read_error)?;
         found.map(|(file_key, entry)| self.open_version(file_key, entry)).transpose()
     }
@@ -181,15 +182,15 @@ impl Namespace {
     /// round trip. An unknown directory is assumed to have the ID of a new one, so below a moved one it gains nothing.
     pub(crate) fn prefetch_path(&self, path: &DrivePath, timeout: Duration) -> Option<()> {
         self.roster.get_roster().get_peer(self.environment.peer_id).filter(|peer| peer.kind == PeerKind::Laptop)?;
-        let (naming_key, mut names) = (self.roster.get_naming_key()?, path.iterate_names().peekable());
+        let mut names = path.iterate_names().peekable();
         let predict_child = |parent: FileKey, name| {
             let directory_id = match self.heads.get_head(LogId::File(parent)) {
                 Some(head) => head.entry.as_ref()?.directory_id?,
                 None => self.roster.get_roster().derive_directory_id(parent, 1),
             };
-            Some(derive_file_key(&naming_key, directory_id, name))
+            self.resolve_child(directory_id, name).ok()
         };
-        let mut file_key = derive_file_key(&naming_key, DirectoryId::ROOT, names.next()?);
+        let mut file_key = self.resolve_child(DirectoryId::ROOT, names.next()?).ok()?;
         while names.peek().is_some() && !self.metadata_reader.needs_lookup(file_key) {
             file_key = predict_child(file_key, names.next()?)?;
         }

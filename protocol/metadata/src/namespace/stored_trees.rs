@@ -8,17 +8,11 @@ use meshdrive_core::interface::{DirectoryEntry, DirectoryPage, DriveResult, Page
 use meshdrive_core::path::DrivePath;
 
 use crate::gossip::{ListedEntry, ReadPolicy};
-use crate::namespace::damaged_manifests::resolve_name;
 use crate::namespace::errors::build_conflict;
 use crate::namespace::reads::{BoundCursor, parse_page_request};
 use crate::namespace::{FileVersion, Namespace};
 
 impl Namespace {
-    /// Returns the log of `name` in `directory`.
-    pub fn resolve_child(&self, directory: DirectoryId, name: &str) -> DriveResult<FileKey> {
-        Ok(resolve_name(&self.get_naming_key()?, directory, name))
-    }
-
     /// Reads `version` from the history of `file_key`. It is `None` if a recovery of the drive has lost it.
     pub async fn read_past_entry(
         &self,

@@ -20,6 +20,7 @@ use meshdrive_core::interface::{DriveError, DriveResult, VersionInfo};
 use meshdrive_core::record::{Intent, LogId};
 
 use crate::namespace::pacing::MAX_UNPACED_COUNT;
+use crate::namespace::quotas::compute_growth;
 use crate::namespace::versions::{LogState, NewVersion};
 use crate::namespace::volumes::check_transaction_volume;
 use crate::namespace::writes::{Probe, WriteOrigin};
@@ -171,6 +172,7 @@ impl Namespace {
         }
         let (new_versions, path_check) = join(plan.build_versions(states), self.check_paths(writes, &states[0])).await;
         let new_versions = path_check.and(new_versions)?;
+        writes[0].reserve_quota(compute_growth(states, &new_versions)).await?;
         let closing = self.close_primary(&writes[0], &states[0]).await?;
         let mut states = Cow::Borrowed(states);
         if let Some(closing) = &closing {
@@ -350,7 +352,7 @@ impl Part<'_> {
         request_id: RequestId,
         build_draft: impl Fn(Entry, Vec<Signature>) -> Draft + Sync,
     ) -> Result<Committed, AttemptError> {
-        let PendingWrite { namespace, location, .. } = self.write;
+        let namespace = self.write.namespace;
         let request = CommitRequest { request_id, ..self.write.build_request() };
         let commit = async {
             let commit = namespace.consensus.proposer.begin_commit(request, QueueWait::WhileProgressing).await?;
@@ -361,11 +363,7 @@ impl Part<'_> {
                     Step::Committed(committed) => return Ok(committed),
                 };
                 let path_check = self.write.check_proposal(&commit, context.fast_voters.is_some()).await;
-                let mut state =
-                    path_check.and_then(|()| namespace.open_log_state(location.file_key, &location.name, &context));
-                if let Ok(unchecked) = state {
-                    state = Ok(namespace.check_content(unchecked).await);
-                }
+                let state = self.write.load_state(path_check, &context).await;
                 let entry = state.map_err(AttemptError::from).and_then(|state| self.seal_entry(&state, request_id));
                 let draft = entry.map(|entry| build_draft(entry, self.new_version.content.receipts.clone()));
                 commit.propose_during(draft, self.receipts.clone().map(|content| content.is_some())).await?;

@@ -7,10 +7,11 @@ use meshdrive_core::codec::{hash_value, truncate_hash};
 use meshdrive_core::conflicts::Conflict;
 use meshdrive_core::content::{Content, REPLICA_COUNT};
 use meshdrive_core::encryption::SecretKey;
-use meshdrive_core::entry::{ContentId, Entry, EntryKind, Manifest, RequestFingerprint};
+pub(crate) use meshdrive_core::entry::DEFAULT_DIRECTORY_MODE;
+use meshdrive_core::entry::{ContentId, Entry, EntryKind, Manifest, QUOTA_BLOCK_BYTES, RequestFingerprint};
 use meshdrive_core::epoch::EpochId;
 use meshdrive_core::ids::{DirectoryId, FileKey, KeyVersion, LeaseEpoch, PeerId, RequestId, Signature};
-use meshdrive_core::interface::{Attributes, BaseKind, DriveError, DriveResult, Etag, FileId, FileKind, VersionInfo};
+use meshdrive_core::interface::{Attributes, BaseKind, DriveResult, Etag, FileId, FileKind, VersionInfo};
 use meshdrive_core::liveness::Liveness;
 use meshdrive_core::path::{DrivePath, fold_name};
 use meshdrive_core::roster::PeerKind;
@@ -18,7 +19,6 @@ use meshdrive_core::roster::PeerKind;
 use crate::namespace::Namespace;
 
 pub(crate) const DEFAULT_FILE_MODE: u32 = 0o644;
-pub(crate) const DEFAULT_DIRECTORY_MODE: u32 = 0o755;
 /// The permission, set-ID and sticky bits.
 const MODE_MASK: u32 = 0o7777;
 
@@ -97,6 +97,8 @@ pub struct LogState {
     pub is_readable: bool,
     /// The key version of the next entry.
     pub key_version: KeyVersion,
+    /// The first key version with the same key. The next entry shares no object with a version under an earlier one.
+    pub first_key_version: KeyVersion,
     /// The history epoch of the next entry.
     pub history_epoch: EpochId,
     /// The lease epoch of the next entry.
@@ -174,6 +176,7 @@ impl NewVersion {
         self.manifest.content_id = attributes.content_id.or(self.manifest.content_id);
         self.manifest.conflict =
             attributes.conflict.or(self.manifest.conflict).filter(|_| self.kind == EntryKind::File);
+        self.manifest.extended_attributes = attributes.extended_attributes.unwrap_or(self.manifest.extended_attributes);
         self.manifest.modified_ns = attributes.modified_ns.unwrap_or(self.manifest.modified_ns);
         self.manifest.mode = attributes.mode.unwrap_or(self.manifest.mode) & MODE_MASK;
         self.manifest.is_symlink =
@@ -183,7 +186,8 @@ impl NewVersion {
 }
 
 impl Namespace {
-    /// Returns an empty version of `kind` that follows `state`. An existing file keeps its spelling and its mode.
+    /// Returns an empty version of `kind` that follows `state`. An existing file keeps its spelling, its mode and its
+    /// extended attributes.
     pub(crate) fn draft_version(&self, state: &LogState, kind: EntryKind, name: &str) -> NewVersion {
         let existing = state.get_existing().map(|version| &version.manifest);
         let is_directory = kind == EntryKind::Directory;
@@ -192,6 +196,9 @@ impl Namespace {
             name: existing.map_or(name, |manifest| &manifest.name).to_owned(),
             mode: existing.map_or(default_mode, |manifest| manifest.mode),
             conflict: existing.filter(|_| kind == EntryKind::File).and_then(|manifest| manifest.conflict.clone()),
+            extended_attributes: (existing.filter(|_| kind != EntryKind::Tombstone))
+                .map(|manifest| manifest.extended_attributes.clone())
+                .unwrap_or_default(),
             modified_ns: self.environment.runtime.get_wall_time_ns(),
             ..Manifest::default()
         };
@@ -215,7 +222,7 @@ impl Namespace {
         name: &str,
         timeout: Duration,
     ) -> DriveResult<NewVersion> {
-        let content = self.copier.copy_content(source, state.file_key, state.key_version, timeout).await?;
+        let content = self.copier.copy_content(source, state.file_key, state.first_key_version, timeout).await?;
         Ok(NewVersion { content, ..NewVersion::from_source(source, state, name) })
     }
 
@@ -269,7 +276,10 @@ impl Namespace {
             conflict.other_member.get_or_insert_with(|| self.get_member_and_peer_names(self.environment.peer_id).0);
             conflict.check_names()?;
         }
-        let (drive_key, mut salt) = (self.get_drive_key(state.key_version)?, self.environment.generate_bytes::<16>());
+        let (key, mut salt) = (
+            self.get_sealing_key(state.file_key.directory, state.key_version)?,
+            self.environment.generate_bytes::<16>(),
+        );
         if let Some(base) = state.current.as_ref().filter(|_| new_version.is_repetition) {
             // See `Etag::accepts_base`. The other 8 random bytes still give the manifest a key of its own.
             salt[..8].copy_from_slice(&base.entry.manifest.salt[..8]);
@@ -285,7 +295,12 @@ impl Namespace {
             transaction: None,
             previous_part_version: state.current.as_ref().map_or(0, |base| base.entry.get_last_part_version()),
             ancestry: Default::default(),
-            manifest: manifest.seal(&drive_key, state.key_version, (state.file_key, version), salt),
+            block_count: state
+                .file_key
+                .directory
+                .get_volume_id()
+                .map_or(0, |_| manifest.size.div_ceil(QUOTA_BLOCK_BYTES)),
+            manifest: manifest.seal(&key, state.key_version, (state.file_key, version), salt),
         };
         Ok(FileVersion { file_key: state.file_key, entry, manifest, is_damaged: false })
     }
@@ -311,6 +326,7 @@ impl Namespace {
             head_slot: context.head.as_ref().map_or(0, |head| head.slot),
             current: current.map(|version| self.resolve_holders(version)),
             key_version: context.roster.key_version,
+            first_key_version: context.roster.get_first_key_version(file_key.directory, context.roster.key_version),
             history_epoch: context.roster.epochs.get_newest_id(context.roster.get_directory_shard(file_key.directory)),
             lease_epoch: context.lease_epoch,
             fast_voters: context.fast_voters.clone(),
@@ -347,6 +363,7 @@ impl Namespace {
             modified_ns: manifest.modified_ns,
             mode: manifest.mode,
             symlink: manifest.is_symlink,
+            extended_attributes: manifest.extended_attributes.clone(),
             base: manifest.base,
             replaced_member: (manifest.replaced_author.filter(|_| manifest.base > Some(BaseKind::Named)))
                 .map(|author| self.get_member_and_peer_names(author).0),
@@ -385,22 +402,5 @@ impl Namespace {
     pub(crate) fn list_peer_names(&self, peers: impl Iterator<Item = PeerId>) -> Vec<String> {
         let peers: std::collections::BTreeSet<PeerId> = peers.collect();
         peers.into_iter().map(|peer| self.get_member_and_peer_names(peer).1).collect()
-    }
-
-    /// Returns the drive key with `key_version`.
-    pub fn get_drive_key(&self, key_version: KeyVersion) -> DriveResult<SecretKey> {
-        let build_error = || DriveError::Forbidden(format!("this peer has no grant for key version {key_version}"));
-        let is_catching_up = self.roster.find_incomplete_rotation().is_some();
-        match self.roster.get_drive_key(key_version) {
-            None if is_catching_up => {
-                Err(DriveError::CatchingUp("this peer is fetching the newest drive key".to_owned()))
-            }
-            drive_key => drive_key.ok_or_else(build_error),
-        }
-    }
-
-    /// Returns the key that hashes names.
-    pub fn get_naming_key(&self) -> DriveResult<SecretKey> {
-        self.roster.get_naming_key().ok_or_else(|| DriveError::CatchingUp("this peer has no key grant yet".to_owned()))
     }
 }

@@ -4,14 +4,17 @@
 
 use std::time::Duration;
 
+use meshdrive_consensus::paxos::{BuildContext, CommitError};
+use meshdrive_core::entry::EntryKind;
 use meshdrive_core::ids::FileKey;
-use meshdrive_core::interface::{DriveError, DriveResult};
+use meshdrive_core::interface::{DriveError, DriveResult, WriteOptions};
 use meshdrive_core::path::DrivePath;
 use meshdrive_core::record::LogId;
 use meshdrive_core::volumes::Volume;
 
 use crate::namespace::errors::convert_read_error;
-use crate::namespace::{Namespace, PendingWrite};
+use crate::namespace::resolution::Location;
+use crate::namespace::{BaseRule, Namespace, PendingWrite};
 
 fn build_crossing_error(first: &DrivePath, second: &DrivePath) -> DriveError {
     DriveError::CrossesVolumes(format!(
@@ -38,6 +41,25 @@ impl Namespace {
         head.is_none_or(|head| head.entry.as_ref().is_none_or(|entry| entry.is_volume_root())).then_some(volume)
     }
 
+    /// Commits the root entry of `volume` unless it exists. An admin needs no access to the volume for that.
+    pub async fn create_volume_root(&self, volume: &Volume, timeout: Duration) -> DriveResult<()> {
+        let (name, path) = (volume.name.clone(), DrivePath::ROOT.join(&volume.name)?);
+        let location = Location { file_key: volume.root, parent: DrivePath::ROOT, name, path, ancestors: Vec::new() };
+        let write = self.begin_write_at(location, BaseRule::Optional, WriteOptions { timeout, ..Default::default() });
+        let build_draft = |context: &BuildContext| {
+            if context.entry.is_some() {
+                return Err(None);
+            }
+            let state = self.open_log_state(volume.root, &volume.name, context)?;
+            Ok(write.build_write_draft(&state, self.draft_version(&state, EntryKind::Directory, &volume.name))?)
+        };
+        match self.consensus.proposer.commit_with(write.build_request(), build_draft).await {
+            Ok(_) | Err(CommitError::Refused(None)) => Ok(()),
+            Err(CommitError::Refused(Some(error))) => Err(error),
+            Err(CommitError::Consensus(error)) => Err(self.convert_consensus_error(error)),
+        }
+    }
+
     /// Returns whether this peer has the root entry of a volume in the log `file_key`.
     pub(crate) fn has_volume_root(&self, file_key: FileKey) -> bool {
         self.metadata_reader.context.has_volume_root(file_key)
@@ -49,6 +71,12 @@ impl Namespace {
             Some(volume) => self.metadata_reader.find_volume_root(volume.root, timeout).await,
             None => false,
         }
+    }
+
+    /// Returns when the home of the volume `name`, if it has one, can resolve its paths without the uplink.
+    pub async fn prepare_home(&self, name: &str, timeout: Duration) -> DriveResult<()> {
+        let Some(volume) = self.find_volume(&DrivePath::ROOT.join(name)?) else { return Ok(()) };
+        self.metadata_reader.send_volume_root(&volume, timeout).await.map_err(convert_read_error)
     }
 
     /// Refuses a write to the root entry of a volume, or into a deleted volume.

@@ -22,7 +22,8 @@ use self::new_directories::ProposedDirectory;
 use self::operations::Operation;
 use crate::gossip::{ReadPolicy, Visibility};
 use crate::namespace::errors::{build_conflict, build_not_found};
-use crate::namespace::moved_retries::PathStatus;
+use crate::namespace::path_status::PathStatus;
+use crate::namespace::quotas::{QuotaReservation, compute_growth};
 use crate::namespace::resolution::Location;
 use crate::namespace::versions::{LogState, NewVersion};
 use crate::namespace::{FileVersion, Namespace, PathLink};
@@ -68,6 +69,7 @@ pub struct PendingWrite<'a> {
     /// Whether the log is known to have an earlier call with the same idempotency key.
     pub(crate) is_saved: bool,
     pub(crate) departure: meshdrive_consensus::paxos::Departure,
+    pub(crate) quota_reservation: Arc<parking_lot::Mutex<Option<QuotaReservation>>>,
 }
 
 /// What this peer knows of a log before its Prepare.
@@ -76,6 +78,8 @@ pub struct PredictedHead {
     pub record: Option<Arc<CertifiedRecord>>,
     /// The existing file.
     pub file: Option<FileVersion>,
+    /// Whether the lookup has failed for lack of answers. It may have waited for the whole timeout.
+    pub is_unavailable: bool,
 }
 
 /// What a quorum shows of a write that has not been proposed.
@@ -125,6 +129,7 @@ impl Namespace {
             path_status: Arc::default(),
             is_saved: false,
             departure: Default::default(),
+            quota_reservation: Arc::default(),
         }
     }
 }
@@ -162,20 +167,26 @@ impl PendingWrite<'_> {
             ReadPolicy { visibility: Visibility::Peek, ..ReadPolicy::new(Consistency::Local, self.options.timeout) };
         // An import's logs are almost always empty, and each lookup would subscribe a laptop to its own write.
         let is_import = self.is_creation() && self.namespace.consensus.proposer.is_busy();
-        let version = if is_import || self.is_in_new_directory() {
-            None
+        let mut lookup = if is_import || self.is_in_new_directory() {
+            Ok(None)
         } else {
-            self.namespace.read_version(self.get_file_key(), policy).await.ok().flatten()
+            self.namespace.read_version(self.get_file_key(), policy).await
         };
+        let file = lookup.as_mut().ok().and_then(Option::take).filter(FileVersion::is_file);
+        let mut error = lookup.err();
         let record = self.namespace.heads.get_head(LogId::File(self.get_file_key()));
         if let Some(record) = record.as_ref().filter(|_| self.has_base() && !self.has_open_claims()) {
             // The commit would do this after the upload, when a move could make it fail. It repeats any failure.
-            _ = self.check_path(record.slot).await;
+            error = self.check_path(record.slot).await.err().or(error);
         }
-        PredictedHead {
-            record,
-            file: version.filter(FileVersion::is_file).map(|file| self.namespace.resolve_holders(file)),
-        }
+        let is_unavailable = matches!(error, Some(DriveError::Unavailable(_) | DriveError::CatchingUp(_)));
+        PredictedHead { record, file: file.map(|file| self.namespace.resolve_holders(file)), is_unavailable }
+    }
+
+    /// Returns at once what [`Self::predict_head`] returns if its lookup is unavailable.
+    pub fn assume_unavailable_head(&self) -> PredictedHead {
+        let record = self.namespace.heads.get_head(LogId::File(self.get_file_key()));
+        PredictedHead { record, file: None, is_unavailable: true }
     }
 
     pub(crate) fn is_creation(&self) -> bool {
@@ -185,7 +196,7 @@ impl PendingWrite<'_> {
     /// Returns the head of an empty log if the write creates a file of whose name this peer has no record.
     pub fn assume_new_file(&self) -> Option<PredictedHead> {
         let is_new = self.is_creation() && self.namespace.heads.get_slot(LogId::File(self.get_file_key())) == 0;
-        is_new.then_some(PredictedHead { record: None, file: None })
+        is_new.then_some(PredictedHead { record: None, file: None, is_unavailable: false })
     }
 
     /// Returns whether `head` has the file and the lease that the client names, and none that it does not name.
@@ -257,6 +268,12 @@ impl PendingWrite<'_> {
     pub(crate) fn get_attributes(&self) -> Attributes {
         let WriteOptions { attributes, base_etag, .. } = &self.options;
         Attributes { base: attributes.base.or(base_etag.map(|_| BaseKind::Named)), ..attributes.clone() }
+    }
+
+    /// Like [`Self::build_write_draft`], for a version that may be larger than its predecessor.
+    pub(crate) async fn build_content_draft(&self, state: &LogState, new_version: NewVersion) -> DriveResult<Draft> {
+        self.reserve_quota(compute_growth(std::slice::from_ref(state), std::slice::from_ref(&new_version))).await?;
+        self.build_write_draft(state, new_version)
     }
 
     pub(crate) fn build_write_draft(&self, state: &LogState, new_version: NewVersion) -> DriveResult<Draft> {

@@ -56,6 +56,7 @@ fn build_file(
         content: Some(Content { root, holders: holders.into() }),
         transaction: None,
         previous_part_version: context.entry.as_ref().map_or(0, Entry::get_last_part_version),
+        block_count: 0,
         ancestry: Default::default(),
         manifest: SealedManifest { key_version: context.roster.key_version, ..SealedManifest::default() },
     };

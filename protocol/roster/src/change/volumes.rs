@@ -1,5 +1,8 @@
 //! The roster changes that create, move and delete volumes.
 
+use std::collections::{BTreeMap, BTreeSet};
+
+use meshdrive_core::access::{AccessLevel, Principal};
 use meshdrive_core::content::REPLICA_COUNT;
 use meshdrive_core::ids::{DirectoryId, FileKey, NameHash, ShardId, SiteId, VolumeId};
 use meshdrive_core::path::DrivePath;
@@ -8,6 +11,8 @@ use meshdrive_core::volumes::{Home, MAX_HOME_COUNT, MAX_VOLUME_COUNT, Volume};
 use serde::{Deserialize, Serialize};
 
 use crate::acceptors::{check_acceptor_set, count_site_hosts};
+use crate::change::access::{Reassessment, check_principal, check_sites, get_access_mut};
+use crate::change::get_volume;
 use crate::error::{RosterError, require};
 use crate::names::validate_name;
 
@@ -22,6 +27,10 @@ pub enum VolumeChange {
         name_hash: NameHash,
         /// The site of the home, and its first acceptors.
         home: Option<(SiteId, AcceptorSet)>,
+        /// The access list of a closed volume. Its first key is missing.
+        list: Option<BTreeMap<Principal, AccessLevel>>,
+        /// The sites at which `list` covers unattended peers.
+        trusted_sites: BTreeSet<SiteId>,
     },
     /// Names another site for a home. Its shard follows by an ordinary handover.
     MoveHome(VolumeId, SiteId),
@@ -29,6 +38,8 @@ pub enum VolumeChange {
     Delete(VolumeId),
     /// Shows a deleted volume again, because a save has raced its deletion.
     Undelete(VolumeId),
+    /// See [`Volume::quota_bytes`].
+    SetQuota(VolumeId, Option<u64>),
 }
 
 /// Checks that `site` has enough servers for a home.
@@ -47,10 +58,8 @@ pub fn check_home_site(roster: &Roster, site: SiteId) -> Result<(), RosterError>
 
 impl VolumeChange {
     pub(crate) fn validate(&self, roster: &Roster) -> Result<(), RosterError> {
-        let get_volume =
-            |id| roster.get_volume(id).ok_or_else(|| RosterError::Invalid(format!("volume {id} does not exist")));
         match self {
-            Self::Create { name, name_hash, home } => {
+            Self::Create { name, name_hash, home, list, trusted_sites } => {
                 validate_name("the volume's name", name)?;
                 let path = DrivePath::ROOT.join(name).map_err(|error| RosterError::Invalid(error.to_string()))?;
                 let root = FileKey { directory: DirectoryId::ROOT, name_hash: *name_hash };
@@ -63,12 +72,15 @@ impl VolumeChange {
                     Invalid,
                     "a drive has at most {MAX_VOLUME_COUNT} volumes and {MAX_HOME_COUNT} homes, deleted ones included"
                 );
+                list.iter().flat_map(BTreeMap::keys).try_for_each(|&principal| check_principal(roster, principal))?;
+                require!(list.is_some() || trusted_sites.is_empty(), Invalid, "trusted sites need an access list");
+                check_sites(roster, trusted_sites)?;
                 let Some((site, set)) = home else { return Ok(()) };
                 check_home_site(roster, *site)?;
                 check_acceptor_set(roster, set)
             }
             &Self::MoveHome(id, site) => {
-                let Volume { name, home, .. } = get_volume(id)?;
+                let Volume { name, home, .. } = get_volume(roster, id)?;
                 require!(
                     home.is_some(),
                     Invalid,
@@ -77,13 +89,13 @@ impl VolumeChange {
                 );
                 check_home_site(roster, site)
             }
-            &Self::Delete(id) | &Self::Undelete(id) => get_volume(id).map(drop),
+            &Self::Delete(id) | &Self::Undelete(id) | &Self::SetQuota(id, _) => get_volume(roster, id).map(drop),
         }
     }
 
     pub(crate) fn apply_to(&self, roster: &mut Roster) {
         match self {
-            Self::Create { name, name_hash, home } => {
+            Self::Create { name, name_hash, home, list, trusted_sites } => {
                 let home = home.as_ref().map(|(site, set)| {
                     // Like the shards of a new drive, it begins with a founder, whose empty disk is no sign of a loss.
                     let founder = set.boot_ids.first().map_or(set.acceptors[0], |&(server, _)| server);
@@ -91,18 +103,42 @@ impl VolumeChange {
                     roster.shards.push(Shard { generations: vec![founding_set, set.clone()], complete_generation: 0 });
                     Home { site: *site, shard: ShardId(roster.shards.len() as u16 - 1) }
                 });
+                let id = VolumeId(roster.volumes.list_rows().len() as u16);
                 roster.volumes.add_row(Volume {
-                    id: VolumeId(roster.volumes.list_rows().len() as u16),
+                    id,
                     name: name.clone(),
                     root: FileKey { directory: DirectoryId::ROOT, name_hash: *name_hash },
                     home,
                     created_at: roster.version,
                     is_deleted: false,
+                    quota_bytes: None,
+                    access: Default::default(),
                 });
+                if let Some(list) = list {
+                    close_volume(roster, id, list, trusted_sites);
+                }
             }
+            &Self::SetQuota(id, quota_bytes) => roster.volumes.get_row_mut(id).quota_bytes = quota_bytes,
             &Self::MoveHome(id, site) => roster.volumes.get_row_mut(id).home.iter_mut().for_each(|it| it.site = site),
             &Self::Delete(id) => roster.volumes.get_row_mut(id).is_deleted = true,
             &Self::Undelete(id) => roster.volumes.get_row_mut(id).is_deleted = false,
         }
     }
+}
+
+/// Gives the new volume `id` its access list.
+fn close_volume(
+    roster: &mut Roster,
+    id: VolumeId,
+    list: &BTreeMap<Principal, AccessLevel>,
+    trusted_sites: &BTreeSet<SiteId>,
+) {
+    let (version, key_version) = (roster.version, roster.key_version);
+    roster.access.first_list_version.get_or_insert(version);
+    let access = get_access_mut(roster, id);
+    let entries = access.list.insert(BTreeMap::new());
+    list.iter().for_each(|(&principal, &level)| entries.entry(principal).or_default().set_value(version, Some(level)));
+    access.trusted_sites.set_value(version, trusted_sites.clone());
+    (access.key_versions, access.is_key_missing) = (vec![key_version], true);
+    Reassessment::for_volume(roster, id).apply_to(roster);
 }

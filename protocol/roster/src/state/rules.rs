@@ -3,21 +3,22 @@
 //! Every peer checks them for every record, so they must accept all that earlier releases have committed.
 
 use meshdrive_core::ids::{MemberId, PeerId, ShardId};
-use meshdrive_core::roster::{LinkClass, Role, Roster, SUPPORTED_FEATURE_LEVEL, Shard};
+use meshdrive_core::roster::{LinkClass, PeerKind, Role, Roster, SUPPORTED_FEATURE_LEVEL, Shard};
 use meshdrive_core::signing::Signer;
 
 use crate::acceptors::{are_distinct, check_acceptor_set, check_boot_ids, iterate_candidates, list_served_shards};
-use crate::change::RosterChange;
+use crate::change::access::check_permanent;
 use crate::change::epochs::check_epoch_plan;
+use crate::change::key_grants::check_key_grants;
 use crate::change::volumes::VolumeChange;
+use crate::change::{Enrolment, RosterChange};
 use crate::error::{RosterError, require};
-use crate::keys::Rotation;
+use crate::keys::{Grant, Rotation};
 use crate::names::find_member;
 use crate::removal::Removal;
 use crate::roles::{check_admin, get_current_peer, get_current_role, is_admin, is_server, revokes_writing};
 use crate::spec::validate_address;
 use crate::state::LogState;
-use crate::ticket::JoinRequest;
 
 /// Checks that `writer` may append `change` to the log.
 pub(crate) fn check_change(
@@ -28,7 +29,7 @@ pub(crate) fn check_change(
 ) -> Result<(), RosterError> {
     let roster = &*state.roster;
     match change {
-        RosterChange::Enrol(enrolment) => check_enrolment(state, &enrolment.request, verifier),
+        RosterChange::Enrol(enrolment) => check_enrolment(state, enrolment, verifier),
         RosterChange::BeginRemoval(removal) => {
             check_remaining_admin(state, writer)?;
             check_removal(state, writer, removal)
@@ -49,8 +50,20 @@ pub(crate) fn check_change(
             if !(matches!(change, VolumeChange::Undelete(_)) && is_server(roster, writer)) {
                 check_remaining_admin(state, writer)?;
             }
+            let is_closing = matches!(change, VolumeChange::Create { list: Some(_), .. });
+            require!(
+                !(is_closing && roster.get_peer(writer).is_some_and(|peer| roster.is_unattended(peer))),
+                Forbidden,
+                "a volume with an access list must be created on an admin's laptop, since servers get no key of it and \
+                 stop being admins. Run `meshdrive invite MEMBER` for an admin, and `meshdrive join` on the laptop"
+            );
             change.validate(roster)
         }
+        RosterChange::ChangeAccess(change, items) => {
+            check_remaining_admin(state, writer)?;
+            check_key_grants(&change.build_successor(roster)?, writer, items)
+        }
+        RosterChange::ShareKeys(grants) => grants.validate(roster, verifier),
         RosterChange::ChangeDrive { repair_delay_seconds, .. } => {
             require!(*repair_delay_seconds > 0, Invalid, "repair_delay must be at least 1 second");
             check_remaining_admin(state, writer)
@@ -93,7 +106,9 @@ pub(crate) fn check_change(
             Ok(())
         }
         RosterChange::Remove(removal, rotation) => {
-            if !state.pending_removal.contains(removal) || !is_server(roster, writer) {
+            let is_expiry = removal.peers.is_empty()
+                && removal.members.iter().all(|member| roster.access.expiry_times.contains_key(member));
+            if !(is_expiry || state.pending_removal.contains(removal)) || !is_server(roster, writer) {
                 check_remaining_admin(state, writer)?;
             }
             check_removal(state, writer, removal)?;
@@ -153,12 +168,18 @@ pub(crate) fn check_change(
     }
 }
 
-fn check_enrolment(state: &LogState, request: &JoinRequest, verifier: &dyn Signer) -> Result<(), RosterError> {
+fn check_enrolment(state: &LogState, enrolment: &Enrolment, verifier: &dyn Signer) -> Result<(), RosterError> {
+    let Enrolment { request, grant } = enrolment;
     request.authorize(&state.roster, verifier)?;
     let terms = &request.ticket.terms;
     check_remaining_admin(state, terms.issuer)?;
-    let is_leaving =
-        find_member(&state.roster, &terms.member).is_some_and(|member| state.pending_removal.members.contains(&member));
+    let member = find_member(&state.roster, &terms.member);
+    let is_guest = member.is_some_and(|member| state.roster.is_guest(member));
+    require!(!is_guest || *grant == Grant::EMPTY, Invalid, "a guest gets no drive key");
+    member
+        .filter(|_| terms.kind == PeerKind::Server)
+        .map_or(Ok(()), |member| check_permanent(&state.roster, member))?;
+    let is_leaving = member.is_some_and(|member| state.pending_removal.members.contains(&member));
     require!(!is_leaving, Forbidden, "member {:?} is being removed", terms.member);
     state.tickets.check_ticket(&state.roster, terms)?;
     request.peer.validate(&state.roster)
@@ -199,6 +220,9 @@ fn check_role_change(
 ) -> Result<(), RosterError> {
     let roster = &*state.roster;
     require!(get_current_role(roster, member).is_some(), Invalid, "member {member} is unknown or removed");
+    if role == Role::Admin {
+        check_permanent(roster, member)?;
+    }
     let mut remaining_peers = state.pending_removal.iterate_remaining_peers(roster);
     let has_other_admin = remaining_peers.any(|peer| peer.member != member && is_admin(roster, peer.id));
     require!(role == Role::Admin || has_other_admin, Invalid, "the last admin cannot give up the admin role");

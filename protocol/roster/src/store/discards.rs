@@ -5,7 +5,7 @@ use std::sync::Arc;
 use meshdrive_core::certificate::CertifiedRecord;
 use meshdrive_core::encryption::SecretKey;
 use meshdrive_core::environment::{Table, WriteBatch};
-use meshdrive_core::ids::{KeyVersion, RosterVersion};
+use meshdrive_core::ids::{DirectoryId, KeyVersion, RosterVersion};
 use meshdrive_core::roster::Roster;
 use meshdrive_core::volumes::Volume;
 
@@ -30,9 +30,9 @@ pub struct DiscardedBranch {
 }
 
 impl DiscardedBranch {
-    /// Returns a version of the drive key on this branch, or `None` if this peer has no grant for it.
-    pub fn get_drive_key(&mut self, key_version: KeyVersion) -> Option<SecretKey> {
-        self.keys.get_key(key_version)
+    /// Like [`RosterStore::get_manifest_key`], on this branch.
+    pub fn get_manifest_key(&mut self, directory: DirectoryId, key_version: KeyVersion) -> Option<SecretKey> {
+        self.keys.get_manifest_key(&self.roster, directory, key_version)
     }
 }
 

@@ -8,6 +8,7 @@ mod local_epochs;
 mod rotations;
 mod routing;
 mod undone_changes;
+mod volume_keys;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -19,7 +20,7 @@ use meshdrive_core::certificate::CertifiedRecord;
 use meshdrive_core::disk_mutex::DiskMutex;
 use meshdrive_core::encryption::SecretKey;
 use meshdrive_core::environment::{Environment, Table, WriteBatch, wait_until};
-use meshdrive_core::ids::{KeyVersion, PeerId, PublicKey, RequestId, RosterVersion};
+use meshdrive_core::ids::{DirectoryId, KeyVersion, PeerId, PublicKey, RequestId, RosterVersion};
 use meshdrive_core::record::{LogId, Record};
 use meshdrive_core::roster::Roster;
 use meshdrive_core::topology::Topology;
@@ -269,9 +270,9 @@ impl RosterStore {
         self.keys.lock().derive_local_key(domain)
     }
 
-    /// Returns the key that hashes names. It never changes, because the hashes identify the file logs.
+    /// Returns the key that hashes the names outside closed volumes.
     pub fn get_naming_key(&self) -> Option<SecretKey> {
-        Some(self.get_drive_key(1)?.derive_key("naming", &()))
+        self.get_directory_naming_key(DirectoryId::ROOT)
     }
 
     /// Returns whether an admin has declared that `peer` is gone for good.
@@ -333,10 +334,12 @@ impl RosterStore {
     fn apply_record(log: &mut LogState, keys: &mut KeyRing, record: Arc<CertifiedRecord>) -> Result<(), RosterError> {
         let own_id = keys.get_own_id();
         let Some(change) = log.apply_record(record)? else { return Ok(()) };
+        keys.set_key_version(log.roster.key_version);
+        keys.add_volume_grants(change.list_key_grants());
         if let Some(rotation) = change.get_rotation() {
             keys.add_rotation(log.roster.version, rotation);
         } else if let RosterChange::Enrol(enrolment) = &change
-            && log.roster.peers.last().is_some_and(|peer| peer.id == own_id)
+            && log.roster.peers.last().is_some_and(|peer| peer.id == own_id && !log.roster.is_guest(peer.member))
         {
             keys.set_grant(&enrolment.grant);
         }

@@ -15,6 +15,7 @@ use serde::Serialize;
 
 use super::RosterStore;
 use crate::change::RosterChange;
+use crate::change::access::AccessChange;
 use crate::error::{RosterError, require};
 use crate::removal::Removal;
 use crate::roles::get_current_role;
@@ -42,6 +43,8 @@ pub enum Revocation {
     Ticket(TicketTerms),
     /// As [`RosterChange::Purge`].
     Purge(FileKey, TreeRoot, Version),
+    /// Less access to a volume that both branches have, or an earlier expiry.
+    Access(AccessChange),
 }
 
 /// A revocation that the drive's roster log lacks.
@@ -94,6 +97,7 @@ impl UndoneChange {
                 log.tickets.check_ticket(roster, terms).and(log.tickets.check_unlisted_ticket(terms)).is_err()
             }
             &Revocation::Purge(file_key, root, version) => roster.is_purged(file_key, root, version),
+            Revocation::Access(change) => !change.is_revocation(roster),
         }
     }
 }
@@ -118,10 +122,17 @@ impl RosterStore {
         BTreeMap::from_iter(changes.map(|change| (change.request_id, change.clone()))).into_values().collect()
     }
 
-    /// Returns whether a laptop that an admin has removed can read what is saved now.
-    pub fn has_undone_removal(&self) -> bool {
+    /// Returns whether a laptop that an admin has removed can read what is saved now. With `is_closed`, a laptop that
+    /// has lost its access to any closed volume counts too.
+    pub fn has_undone_removal(&self, is_closed: bool) -> bool {
         self.list_undone_changes().iter().any(|change| {
-            change.list_removed_peers(&self.get_roster()).iter().any(|peer| peer.kind == PeerKind::Laptop)
+            use AccessChange::{SetEntry, SetGroupMember, SetTrustedSites};
+            is_closed
+                && matches!(
+                    change.revocation,
+                    Revocation::Access(SetEntry(.., None) | SetGroupMember(..) | SetTrustedSites(..))
+                )
+                || change.list_removed_peers(&self.get_roster()).iter().any(|peer| peer.kind == PeerKind::Laptop)
         })
     }
 
@@ -216,6 +227,10 @@ impl RosterStore {
                     )
                 }
                 &RosterChange::Purge(file_key, root, version) => vec![Revocation::Purge(file_key, root, version)],
+                RosterChange::ChangeAccess(change, _) => {
+                    changes.retain(|it| !matches!(&it.revocation, Revocation::Access(other) if change.replaces(other)));
+                    Vec::from_iter(change.is_revocation(&fork).then(|| Revocation::Access(change.clone())))
+                }
                 RosterChange::Enrol(enrolment) => {
                     used_tickets.push((enrolment.request.peer.public_key, enrolment.request.ticket.terms.clone()));
                     continue;

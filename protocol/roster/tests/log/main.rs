@@ -3,6 +3,7 @@
 
 mod abridgement;
 mod acceptors;
+mod access;
 mod admission;
 mod exchange;
 mod fixture;

@@ -32,7 +32,8 @@ impl Checker {
 
 fn check_new_generations(previous: &Roster, roster: &Roster, environment: &Environment) -> CheckResult {
     let (peer, version) = (environment.peer_id, previous.version);
-    for ((shard, old_row), (_, row)) in previous.iterate_shards().zip(roster.iterate_shards()) {
+    for (shard, old_row) in previous.iterate_shards() {
+        let row = roster.get_shard(shard).expect("no roster record removes a shard");
         let mut boot_ids = row.generations[old_row.generations.len()..].iter().flat_map(|set| &set.boot_ids);
         ensure!(
             boot_ids.all(|&(acceptor, boot_id)| acceptor != peer || boot_id == environment.boot_id),

@@ -5,16 +5,17 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use meshdrive_blocks::transfer::ReplicaReference;
+use meshdrive_core::chunk_store::Retention;
 use meshdrive_core::codec::decode;
 use meshdrive_core::content::{Content, Holder, REPLICA_COUNT, StripeSet, TreeRoot};
 use meshdrive_core::content_tree::list_children;
 use meshdrive_core::entry::Entry;
 use meshdrive_core::environment::Table;
-use meshdrive_core::ids::{BootId, FileKey, KeyVersion, ObjectId, PeerId, Signature, Version};
+use meshdrive_core::ids::{BootId, FileKey, KeyVersion, ObjectId, PeerId, Signature, Version, VolumeId};
 use meshdrive_core::record::{LogId, SignedRecord};
 use meshdrive_core::roster::{PeerKind, Roster};
 use meshdrive_core::volumes::Volume;
-use meshdrive_store::{ChunkStore, Retention};
+use meshdrive_store::PackStore;
 
 use super::{CheckResult, Model, Violation, ensure};
 use crate::packs::SimulatedPacks;
@@ -40,7 +41,7 @@ pub struct Replicas {
     /// When each version took effect.
     start_times: BTreeMap<(FileKey, Version), Duration>,
     /// The key of the versions that refer to each object.
-    object_keys: BTreeMap<ObjectId, KeyVersion>,
+    object_keys: BTreeMap<ObjectId, (Option<VolumeId>, KeyVersion)>,
     /// The newest expired version of each file.
     expired_versions: BTreeMap<FileKey, Version>,
     /// The decisions of expiries that have not been compared with the retention period yet, with their times.
@@ -91,7 +92,7 @@ impl Model {
 
     /// Returns the children of `object`, if `peer` would have it with `retention` after a power loss.
     fn read_children(&self, peer: PeerId, object: TreeRoot, retention: Retention) -> Option<Vec<TreeRoot>> {
-        let row = self.world.get_durable_value(peer, ChunkStore::LOCATION_TABLE, &object.id.0)?;
+        let row = self.world.get_durable_value(peer, PackStore::LOCATION_TABLE, &object.id.0)?;
         let (pack, offset, length, retention_mask): Location = decode(&row).expect("the row is a location");
         let packs = self.replicas.packs.get(&peer).filter(|_| retention_mask & retention as u8 != 0)?;
         let list_page = |bytes: &[u8]| if object.height > 0 { list_children(bytes).ok() } else { Some(Vec::new()) };
@@ -161,14 +162,14 @@ impl Model {
 
     /// Checks the objects of `entry`, which takes effect, against those of all earlier versions of any file.
     pub(super) fn check_object_keys(&mut self, file_key: FileKey, entry: &Entry) -> CheckResult {
-        let (version, key_version) = (entry.version, entry.manifest.key_version);
+        let (version, key_version) = (entry.version, self.identify_key(file_key, entry));
         let mut objects = Vec::from_iter(entry.content.iter().map(|content| content.root));
         while let Some(object) = objects.pop() {
             let earlier_key = *self.replicas.object_keys.entry(object.id).or_insert(key_version);
             ensure!(
                 earlier_key == key_version,
                 ObjectsHaveOneKey,
-                "version {version} of {file_key:?} has key {key_version}, and object {} of key {earlier_key}",
+                "version {version} of {file_key:?} has key {key_version:?}, and object {} of key {earlier_key:?}",
                 object.id
             );
             let mut pages = self.peers.iter().filter(|_| object.height > 0);

@@ -5,12 +5,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use memchr::memmem::Finder;
+use meshdrive_core::access::AccessLevel;
 use meshdrive_core::content::REPLICA_COUNT;
 use meshdrive_core::entry::{Entry, EntryKind};
-use meshdrive_core::ids::{FileKey, KeyVersion, LeaseEpoch, PeerId, RequestId, Version};
+use meshdrive_core::ids::{FileKey, KeyVersion, LeaseEpoch, PeerId, RequestId, Version, VolumeId};
 use meshdrive_core::interface::VersionInfo;
 use meshdrive_core::record::{LogId, Record, RecordKind, SignedRecord};
-use meshdrive_core::roster::{PeerKind, Role, Roster};
+use meshdrive_core::roster::{PeerKind, Roster};
 
 use super::versions::iterate_other_parts;
 use super::{CheckResult, Effect, Model, Rule, Violation, ensure};
@@ -124,11 +125,20 @@ impl Model {
         }
     }
 
+    /// Returns the closed volume of `entry`, if it is in one, and the first key version of its key.
+    pub(super) fn identify_key(&self, file_key: FileKey, entry: &Entry) -> (Option<VolumeId>, KeyVersion) {
+        let (directory, key_version) = (file_key.directory, entry.manifest.key_version);
+        self.requests.roster.as_ref().map_or((None, key_version), |roster| {
+            (roster.find_closed_volume(directory).map(|it| it.id), roster.get_first_key_version(directory, key_version))
+        })
+    }
+
     /// Returns whether the holder of the lease in `previous` lost write permission before `record`, which ends a lease.
     pub(super) fn is_lease_revoked(&self, previous: &Record, record: &Record) -> bool {
         self.requests.roster.as_ref().zip(previous.lease).is_some_and(|(roster, lease)| {
             let mut versions = previous.roster_version..=record.roster_version;
-            versions.any(|version| roster.get_role_at(lease.holder, version) < Some(Role::Writer))
+            let volume = record.get_file_key().and_then(|file_key| file_key.directory.get_volume_id());
+            versions.any(|version| roster.get_access_at(lease.holder, volume, version) < Some(AccessLevel::Write))
         })
     }
 

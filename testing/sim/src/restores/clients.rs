@@ -25,6 +25,8 @@ use crate::plan::{ADMIN_PEER, get_peer_name};
 use crate::random::Distributions;
 
 const FILE_PATHS: [&str; 3] = ["a", "b", "d/c"];
+/// It is below the shortest lifetime of records.
+const CONFIRMATION_INTERVAL: Duration = Duration::from_millis(250);
 
 fn list_file_paths(cluster: &Cluster) -> [DrivePath; 3] {
     let prefix = if list_home_peers(&cluster.plan).is_empty() { String::new() } else { format!("{VOLUME_NAME}/") };
@@ -36,6 +38,7 @@ enum Operation {
     Save,
     ReadLatest,
     ReadLocal,
+    ReadHistory,
     Move,
     /// A demotion rotates the key, so the branches of the roster get different keys under one version.
     ChangeRole,
@@ -51,13 +54,15 @@ struct Call {
     timeout: Duration,
 }
 
-pub async fn run_clients(cluster: &Arc<Cluster>, history: &Arc<HistoryChecker>) {
+pub async fn run_clients(cluster: &Arc<Cluster>, history: &Arc<HistoryChecker>, has_many_restores: bool) {
     use Operation::*;
     let Cluster { world, plan, .. } = &**cluster;
     let mut mix = [[Save; 8], [Save; 8], [ReadLatest; 8], [ReadLocal; 8]].concat();
+    mix.extend([ReadHistory; 6]);
     mix.extend([Move, Move, ChangeRole, ChangeDraining].into_iter().filter(|_| world.generate_bool(0.4)));
-    // Checkpoints make many branches. Two that differ in an acceptor can both keep a quorum, and then need an admin.
-    mix.retain(|operation| !plan.profile.collects_records || !matches!(operation, ChangeDraining));
+    // Checkpoints and restores make many branches. Two that differ in an acceptor can both keep a quorum, and then need an admin.
+    let has_many_branches = plan.profile.collects_records || has_many_restores;
+    mix.retain(|operation| !has_many_branches || !matches!(operation, ChangeDraining));
     let client_peers = [&cluster.client_peers[..], &list_home_peers(plan).repeat(2)].concat();
     while cluster.is_workload_running() {
         let operation = world.generate_choice(&mix);
@@ -72,6 +77,19 @@ pub async fn run_clients(cluster: &Arc<Cluster>, history: &Arc<HistoryChecker>) 
     }
     // No call lasts longer.
     world.sleep(plan.pace * 16).await;
+}
+
+/// Has each peer find the heads that it has dropped without a report in the history, before they can be collected.
+pub async fn confirm_kept_heads(cluster: Arc<Cluster>, history: Arc<HistoryChecker>) {
+    loop {
+        cluster.world.sleep(CONFIRMATION_INTERVAL).await;
+        let logs = history.history.lock().list_logs_with_dropped_heads();
+        for (peer, file_key) in logs {
+            if let Some(call) = Call::new(&cluster, &history, peer, DEFAULT_TIMEOUT) {
+                call.services.environment.clone().spawn(async move { _ = call.read_history(file_key).await });
+            }
+        }
+    }
 }
 
 impl Call {
@@ -93,9 +111,13 @@ impl Call {
         match operation {
             Operation::Save => _ = self.save_file(&path).await,
             Operation::ReadLatest => {
-                let file_keys = Vec::from_iter(self.history.history.lock().list_file_keys());
-                for file_key in world.generate_sample(&file_keys, 1) {
+                if let Some(file_key) = self.select_file_key() {
                     self.read_latest(file_key).await;
+                }
+            }
+            Operation::ReadHistory => {
+                if let Some(file_key) = self.select_file_key() {
+                    _ = self.read_history(file_key).await;
                 }
             }
             Operation::ReadLocal => _ = self.services.namespace.find_version(&path, None, policy).await,
@@ -116,6 +138,11 @@ impl Call {
             }
             Operation::ChangeDraining => {}
         }
+    }
+
+    fn select_file_key(&self) -> Option<FileKey> {
+        let file_keys = Vec::from_iter(self.history.history.lock().list_file_keys());
+        self.cluster.world.generate_sample(&file_keys, 1).pop()
     }
 
     /// Returns the number of restores so far, unless the acceptors of the roster are still returning from one.
@@ -171,6 +198,23 @@ impl Call {
         }
         Some(head)
     }
+
+    /// Compares the versions of `file_key` up to this peer's head with those that other peers have read in its epoch.
+    async fn read_history(&self, file_key: FileKey) -> Result<(), String> {
+        let (peer, heads) = (self.services.environment.peer_id, &self.services.heads);
+        let shard = self.services.roster.get_roster().get_directory_shard(file_key.directory);
+        let get_epoch = || heads.get_history_epoch(shard).filter(|_| heads.is_verified(shard));
+        let epoch = get_epoch().ok_or_else(|| format!("peer {peer} has not verified shard {shard}"))?;
+        let last_version = heads.get_head(LogId::File(file_key)).map_or(0, |head| head.get_version());
+        let entries = self.services.consensus.reader.read_versions(file_key, 1..=last_version, self.timeout).await;
+        let entries =
+            entries.map_err(|error| format!("peer {peer} cannot read the history of {file_key:?}: {error}"))?;
+        if get_epoch() == Some(epoch) {
+            self.cluster.checker.add_count("histories read", 1);
+            self.history.check(|history| history.add_read_versions(peer, (epoch, file_key), entries));
+        }
+        Ok(())
+    }
 }
 
 /// Runs `operation` as a task of `peer`.
@@ -202,7 +246,10 @@ pub async fn verify_convergence(cluster: &Arc<Cluster>, history: &Arc<HistoryChe
     let file_keys = history.history.lock().list_file_keys();
     for &file_key in &file_keys {
         for &peer in &peers {
-            let compare_reads = async move |call: Call| call.compare_reads(file_key).await;
+            let compare_reads = async move |call: Call| {
+                call.compare_reads(file_key).await?;
+                call.read_history(file_key).await
+            };
             wait_until(cluster, async || run_call(cluster, history, peer, compare_reads).await).await?;
         }
     }

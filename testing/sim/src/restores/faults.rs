@@ -49,8 +49,8 @@ struct FleetBackup {
     saves: BTreeSet<(FileKey, Position)>,
 }
 
-/// Injects faults until the workload's deadline, and then ends them.
-pub async fn inject_faults(cluster: &Arc<Cluster>, history: &Arc<HistoryChecker>) {
+/// Injects faults until the workload's deadline, and then ends them. With `has_many_restores`, most replace disks.
+pub async fn inject_faults(cluster: &Arc<Cluster>, history: &Arc<HistoryChecker>, has_many_restores: bool) {
     let Cluster { world, plan, .. } = &**cluster;
     let home_peers = list_home_peers(plan);
     let all_peers = (0..plan.topology.get_joining_peer().0).map(PeerId);
@@ -70,7 +70,10 @@ pub async fn inject_faults(cluster: &Arc<Cluster>, history: &Arc<HistoryChecker>
         let (mut flow_faults, filter_world) = (FlowFaults::generate(world, *plan), world.clone());
         world.set_message_filter(move |message| flow_faults.judge_message(&filter_world, message));
     }
-    let optional_faults = world.generate_mix(&[Fault::Rollback, Fault::Crash, Fault::PowerLoss, Fault::Isolation]);
+    let optional_faults = match has_many_restores {
+        true => vec![Fault::Restore, Fault::Rollback],
+        false => world.generate_mix(&[Fault::Rollback, Fault::Crash, Fault::PowerLoss, Fault::Isolation]),
+    };
     let restore = if world.generate_bool(0.8) { Fault::Restore } else { Fault::PowerLoss };
     let interval = world.generate_choice(&[1.5, 3.0, 6.0]);
     injector.create_backup();

@@ -5,8 +5,9 @@ use std::sync::Arc;
 
 use meshdrive_consensus::heads::UndoneHead;
 use meshdrive_core::certificate::CertifiedRecord;
+use meshdrive_core::entry::Entry;
 use meshdrive_core::epoch::EpochId;
-use meshdrive_core::ids::{FileKey, PeerId, RecordHash, RequestId, Slot};
+use meshdrive_core::ids::{FileKey, PeerId, RecordHash, RequestId, Slot, Version};
 use meshdrive_core::record::{LogId, Record};
 use meshdrive_core::roster::Roster;
 use parking_lot::Mutex;
@@ -37,6 +38,10 @@ pub struct History {
     pub stored_saves: BTreeSet<(FileKey, Position)>,
     /// The highest head of each log that a peer has had in each epoch.
     epoch_tips: BTreeMap<(EpochId, FileKey), Position>,
+    /// Each version that a peer has read from the history in each epoch, with that peer.
+    read_versions: BTreeMap<(EpochId, FileKey, Version), (PeerId, Entry)>,
+    /// The last head that each peer has stored.
+    last_heads: BTreeMap<(PeerId, FileKey), Position>,
     /// The heads that each peer has had since its start, without their ancestors and those that it has handed over.
     held_records: BTreeMap<(PeerId, FileKey), BTreeSet<Position>>,
 }
@@ -131,6 +136,7 @@ impl History {
         tracing::debug!(%peer, ?file_key, ?position, ?epoch, "head");
         self.records.insert(position.1, head.signed.record.clone());
         self.remove_ancestors(peer, file_key, position);
+        self.last_heads.insert((peer, file_key), position);
         self.held_records.entry((peer, file_key)).or_default().insert(position);
         let Some(epoch) = epoch else { return Ok(()) };
         let tip = self.epoch_tips.get(&(epoch, file_key)).copied().unwrap_or(EMPTY_LOG);
@@ -140,6 +146,32 @@ impl History {
             "peer {peer} has {position:?} of {file_key:?} in epoch {epoch}, which also has {tip:?}"
         );
         self.epoch_tips.insert((epoch, file_key), tip.max(position));
+        Ok(())
+    }
+
+    /// Records `entries`, which `peer` has read from the history of `file_key` in `epoch`.
+    pub fn add_read_versions(
+        &mut self,
+        peer: PeerId,
+        (epoch, file_key): (EpochId, FileKey),
+        entries: Vec<Entry>,
+    ) -> CheckResult {
+        // The peer was right to keep a head whose version the history has.
+        if let Some(held) = self.held_records.get_mut(&(peer, file_key)).filter(|held| held.len() > 1) {
+            let head = self.last_heads[&(peer, file_key)];
+            let is_read =
+                |hash: &RecordHash| self.records[hash].entry.as_ref().is_some_and(|entry| entries.contains(entry));
+            held.retain(|position| *position == head || !is_read(&position.1));
+        }
+        for entry in entries {
+            let (version, request_id) = (entry.version, entry.request_id);
+            let (other_peer, expected) = self.read_versions.entry((epoch, file_key, version)).or_insert((peer, entry));
+            ensure!(
+                request_id == expected.request_id,
+                EpochsHaveOneHistory,
+                "peers {other_peer} and {peer} read different entries as version {version} of {file_key:?} in epoch {epoch}"
+            );
+        }
         Ok(())
     }
 
@@ -159,6 +191,11 @@ impl History {
         );
         self.remove_ancestors(peer, file_key, position);
         Ok(())
+    }
+
+    /// Returns the logs in which a peer has replaced a head by one that does not descend from it, and has not reported that.
+    pub fn list_logs_with_dropped_heads(&self) -> Vec<(PeerId, FileKey)> {
+        self.held_records.iter().filter(|(_, held)| held.len() > 1).map(|(&log, _)| log).collect()
     }
 
     /// Returns the heads of `file_key` that a peer has dropped silently, and that `head` does not descend from.

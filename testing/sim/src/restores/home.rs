@@ -46,7 +46,7 @@ pub fn list_home_peers(Plan { topology, .. }: &Plan) -> Vec<PeerId> {
 /// Creates the home, and waits until every peer has its root entry.
 pub async fn create_home(cluster: &Arc<Cluster>) -> CheckResult {
     let site = cluster.find_newest_roster().sites[usize::from(HOME_SITE)].name.clone();
-    let request = NewVolume { name: VOLUME_NAME.to_owned(), home: Some(site) };
+    let request = NewVolume { name: VOLUME_NAME.to_owned(), home: Some(site), ..NewVolume::default() };
     for peer in (0..cluster.plan.topology.get_joining_peer().0).map(PeerId) {
         let create_volume = async || {
             let request = request.clone();

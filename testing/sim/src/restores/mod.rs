@@ -64,7 +64,11 @@ pub async fn run_phases(cluster: &Arc<Cluster>, history: &Arc<HistoryChecker>) -
         // Next to a local epoch, a collected version counts as undone also without a restore.
         history.history.lock().restore_count += u32::from(cluster.plan.profile.collects_records);
     }
-    join(clients::run_clients(cluster, history), faults::inject_faults(cluster, history)).await;
+    // Backups of different histories meet only after several restores.
+    let has_many_restores = cluster.world.generate_bool(0.3);
+    cluster.world.spawn(clients::confirm_kept_heads(cluster.clone(), history.clone()));
+    let faults = faults::inject_faults(cluster, history, has_many_restores);
+    join(clients::run_clients(cluster, history, has_many_restores), faults).await;
     clients::verify_convergence(cluster, history).await?;
     wait_until(cluster, async || check_catalogs(cluster).await).await
 }

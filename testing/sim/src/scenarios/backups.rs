@@ -1,4 +1,6 @@
-//! Restores from backups that were taken just after a save, while a server that is no acceptor keeps a later head.
+//! Restores from backups that were taken just after a save.
+
+use meshdrive_consensus::paxos::messages::Prepare;
 
 use super::*;
 use crate::checker::{CheckResult, ensure};
@@ -50,4 +52,47 @@ fn save_that_backups_have_only_as_votes_stays_in_the_history() {
 #[test]
 fn save_that_backups_have_only_as_an_intent_stays_in_the_history() {
     assert_eq!(check_first_version("d/a"), Ok(()));
+}
+
+/// An acceptor that has missed an epoch returns with a head which the others have only as inherited votes.
+fn check_head_of_inherited_votes() -> CheckResult {
+    let simulation = Simulation::new(1);
+    let (cluster, _) = Cluster::start_for_restores(simulation.get_world(), build_plan(build_topology(5, 1)));
+    simulation.run_for(DEFAULT_TIMEOUT);
+    deliver_only(&simulation, |message| message.source.max(message.destination) == LAPTOP);
+    let info = simulation.block_on(append_nothing(&cluster, LAPTOP, WriteOptions::default())).unwrap().unwrap();
+    let log = LogId::File(info.file_id.0);
+    let head = cluster.get_services(LAPTOP).unwrap().heads.get_head(log).unwrap();
+    cluster.shut_down_peer(LAPTOP);
+    let servers = [0, 1, 2, 3, 4].map(PeerId);
+    let backups_without_head = servers.map(|server| (server, cluster.create_backup(server)));
+    let server = cluster.get_services(SERVER).unwrap();
+    assert!(server.heads.add_verified_record(head));
+    simulation.block_on(server.environment.database.sync()).unwrap();
+    drop(server);
+    let backup_with_head = cluster.create_backup(SERVER);
+    // The laptop's announcement arrives before the first restore.
+    simulation.run_for(DEFAULT_TIMEOUT);
+    // Nobody completes the votes.
+    deliver_only(&simulation, move |message| {
+        message.decode_request::<Envelope<Prepare>>().is_none_or(|prepare| prepare.body.read.log != log)
+    });
+    for backups in [backups_without_head.to_vec(), vec![(SERVER, backup_with_head)]] {
+        servers.into_iter().for_each(|server| cluster.shut_down_peer(server));
+        backups.into_iter().for_each(|(server, backup)| cluster.restore_backup(server, Some(backup), false));
+        servers.into_iter().for_each(|server| cluster.start_peer(server));
+        simulation.run_for(DEFAULT_TIMEOUT);
+        assert_eq!(cluster.get_services(PeerId(1)).unwrap().heads.get_slot(log), 0);
+    }
+    deliver_only(&simulation, |_| true);
+    simulation.run_for(DEFAULT_TIMEOUT);
+    let heads = &cluster.get_services(SERVER).unwrap().heads;
+    cluster.checker.take_results().0.map_or(Ok(()), Err)?;
+    assert_eq!((heads.get_slot(log), heads.list_unverified_shards()), (1, Vec::new()));
+    Ok(())
+}
+
+#[test]
+fn head_that_an_epoch_has_inherited_as_votes_is_not_undone() {
+    assert_eq!(check_head_of_inherited_votes(), Ok(()));
 }

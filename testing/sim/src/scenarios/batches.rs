@@ -3,9 +3,9 @@
 use std::collections::BTreeSet;
 
 use meshdrive_consensus::paxos::messages::FastAccept;
+use meshdrive_core::batch_signer::BatchSigner;
 use meshdrive_core::certificate::CertifiedRecord;
-use meshdrive_core::ids::{FileKey, Signature};
-use meshdrive_core::signing::{BatchSigner, MAX_BATCH_LENGTH};
+use meshdrive_core::ids::{FileKey, MAX_BATCH_LENGTH, Signature};
 
 use super::*;
 use crate::observer::FAST_ACCEPT;

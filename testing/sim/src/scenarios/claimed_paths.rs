@@ -187,3 +187,27 @@ fn link_that_a_crashed_remover_has_closed_is_opened_again() {
     });
     assert_eq!(counts, [2, 1]);
 }
+
+#[test]
+fn overloaded_saves_into_new_directories_report_no_move() {
+    let mut timeout_count = 0;
+    for seed in 0..8 {
+        let simulation = Simulation::new(seed);
+        let (cluster, world) = (start_drive(&simulation, &["a/b/f"]), simulation.get_world());
+        let max_delay = DEFAULT_TIMEOUT / (2 + seed as u32);
+        simulation.set_message_filter(move |_| Verdict::Delay(world.generate_range(Duration::ZERO..max_delay)));
+        let saves = (0..48).map(|index| {
+            let (cluster, path) = (&cluster, format!("a/b/{}/{}/{index}", index % 2, index % 8));
+            let idempotency_key = (index % 5 < 2).then(|| path.clone());
+            async move {
+                let options = WriteOptions { idempotency_key, ..WriteOptions::default() };
+                append_body(cluster, [SERVER, PeerId(1), LAPTOP][index % 3], &path, options).await
+            }
+        });
+        for error in simulation.block_on(join_all(saves)).into_iter().filter_map(Result::err) {
+            assert!(!error.to_string().contains("was moved"), "seed {seed}: {error}");
+            timeout_count += usize::from(error.to_string().contains("not created or confirmed in time"));
+        }
+    }
+    assert!(timeout_count > 0);
+}

@@ -3,8 +3,10 @@
 use std::ops::Bound;
 
 use meshdrive_core::environment::Table;
+use meshdrive_core::ids::DirectoryId;
 use meshdrive_core::interface::{Drive, MoveTracing, PageRequest, ReadOptions};
 
+use super::fences::begin_generation;
 use super::*;
 use crate::profile::RECORD_PROFILES;
 use crate::workload::{Target, Write};
@@ -125,5 +127,39 @@ fn laptop_that_missed_a_collected_file_set_shows_no_earlier_part() -> DriveResul
     let offline_version = read_version(file_keys[1], Consistency::Offline);
     assert_eq!(cluster.checker.take_results().0, None);
     assert_ne!(offline_version, Some(1));
+    Ok(())
+}
+
+#[test]
+fn new_acceptor_of_an_idle_drive_collects_the_records_that_it_has_copied() -> DriveResult<()> {
+    // The handover falls between each pair of the checkpoints that follow the last save.
+    for delay in (0..8).map(|index| Duration::from_millis(500) * index) {
+        let simulation = Simulation::new(1);
+        let cluster = start_collecting_cluster(&simulation);
+        let (drive, path) = (cluster.get_services(SERVER).unwrap(), parse_path("a"));
+        let mut base_etag = None;
+        for _ in 0..3 {
+            // Without content, no expiry adds a later record.
+            let options = WriteOptions { base_etag, ..WriteOptions::default() };
+            let save = drive.write_file(&path, WriteMode::Replace, Bytes::new().into(), options);
+            base_etag = Some(simulation.block_on(save)?.etag);
+        }
+        simulation.run_for(delay);
+
+        let (roster, servers) = (cluster.find_newest_roster(), cluster.plan.topology.list_servers());
+        let shard = roster.get_directory_shard(DirectoryId::ROOT);
+        let old_acceptors = &roster.shards[usize::from(shard.0)].get_acceptor_set().acceptors;
+        let new_acceptors = servers.iter().filter(|&&server| server != old_acceptors[0]).map(|server| server.0);
+        begin_generation(&simulation, &cluster, SERVER, &[shard], &Vec::from_iter(new_acceptors));
+        simulation.run_for(COLLECTION_TIME);
+
+        for server in servers {
+            let drive = cluster.get_services(server).unwrap();
+            let history = drive.list_history(&path, PageRequest::default(), ReadOptions::default());
+            let versions = Vec::from_iter(simulation.block_on(history)?.versions.iter().map(|info| info.version));
+            assert_eq!(versions, [3], "server {server}, after a handover {delay:?} after the last save");
+        }
+        assert_eq!(cluster.checker.take_results().0, None);
+    }
     Ok(())
 }

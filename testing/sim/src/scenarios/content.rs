@@ -75,7 +75,7 @@ fn old_version_is_found_although_the_newest_is_unavailable() -> DriveResult<()> 
         let unavailable = forge_content(&cluster, write.get_file_key(), [1, 2, 3].map(PeerId));
         let mut commit = write.begin_commit(DEFAULT_TIMEOUT, QueueWait::WithinTimeout).await?;
         while let WriteStep::Build(state) = commit.prepare().await? {
-            commit.propose(write.seal_file(&state, unavailable.clone())).await?;
+            commit.propose(write.seal_file(&state, unavailable.clone()).await).await?;
         }
         simulation.sleep(DEFAULT_TIMEOUT).await;
         let (reader, policy) =
@@ -96,7 +96,7 @@ fn record_that_counts_its_writer_as_a_holder_is_refused() {
         let prepared = forge_content(&cluster, write.get_file_key(), [SERVER, PeerId(1), PeerId(2)]);
         let mut commit = write.begin_commit(DEFAULT_TIMEOUT, QueueWait::WithinTimeout).await?;
         while let WriteStep::Build(state) = commit.prepare().await? {
-            commit.propose(write.seal_file(&state, prepared.clone())).await?;
+            commit.propose(write.seal_file(&state, prepared.clone()).await).await?;
         }
         Ok::<_, DriveError>(())
     });

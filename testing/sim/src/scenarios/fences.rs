@@ -204,7 +204,13 @@ impl Fleet {
 }
 
 /// Has `peer` give `shards` the next generation, once their last handover is complete.
-fn begin_generation(simulation: &Simulation, cluster: &Cluster, peer: PeerId, shards: &[ShardId], acceptors: &[u32]) {
+pub(super) fn begin_generation(
+    simulation: &Simulation,
+    cluster: &Cluster,
+    peer: PeerId,
+    shards: &[ShardId],
+    acceptors: &[u32],
+) {
     let acceptors = Vec::from_iter(acceptors.iter().copied().map(PeerId));
     let get_boot_id = |&server: &PeerId| (server, cluster.get_services(server).unwrap().environment.boot_id);
     let set = AcceptorSet { boot_ids: acceptors.iter().map(get_boot_id).collect(), acceptors };

@@ -4,10 +4,14 @@ use std::collections::BTreeMap;
 
 use futures::TryStreamExt;
 use meshdrive_blocks::repair::HomeReport;
+use meshdrive_consensus::membership::describe_volume;
 use meshdrive_core::content::{StripeSet, TreeRoot};
 use meshdrive_core::environment::UplinkState;
 use meshdrive_core::ids::{FileKey, SiteId};
-use meshdrive_core::interface::{Drive, FileSetPart, PartChange, ReadOptions, RecoveryRequest, RollbackInfo};
+use meshdrive_core::interface::{
+    Drive, FileSetPart, PartChange, ReadOptions, RecoveryRequest, RollbackInfo, VersionRef, VersionStatus,
+};
+use meshdrive_core::liveness::Liveness;
 use parking_lot::Mutex;
 
 use super::slow_uplinks::generate_body;
@@ -33,15 +37,38 @@ struct HomeDrive {
 
 impl HomeDrive {
     fn start(retention_seconds: u64) -> Self {
+        let drive = Self::start_without_home(retention_seconds);
+        drive.create_home();
+        drive.simulation.run_for(DEFAULT_TIMEOUT);
+        drive
+    }
+
+    fn start_without_home(retention_seconds: u64) -> Self {
         let (simulation, repair_delay_seconds) = (Simulation::new(1), REPAIR_DELAY.as_secs());
         let (chunk_size, cache_sizes) = (1 << 17, &CACHE_SIZES[1..]);
         let topology = Topology { laptop_count: 3, retention_seconds, repair_delay_seconds, ..build_topology(12, 1) };
         let plan = build_plan(Topology { chunk_size, cache_sizes, ..topology });
         let (cluster, _) = Cluster::start_for_restores(simulation.get_world(), plan);
         separate_sites(&simulation, &cluster);
-        simulation.block_on(create_home(&cluster.get_services(SERVER).unwrap(), "camp", HOME_SITE)).unwrap();
-        simulation.run_for(DEFAULT_TIMEOUT);
         Self { simulation, cluster }
+    }
+
+    fn create_home(&self) {
+        self.simulation.block_on(create_home(&self.get_services(SERVER), "camp", HOME_SITE)).unwrap();
+    }
+
+    /// Cuts the home's site off, and returns its peers.
+    fn cut_off_home(&self) -> Vec<PeerId> {
+        let (inside, outside) = self.partition_peers(HOME_SITE);
+        self.simulation.partition_network(&inside, &outside);
+        inside
+    }
+
+    /// Cuts the power of `peers`, replaces the disks of `wiped_peers`, and starts them again.
+    fn restart_peers(&self, peers: &[PeerId], wiped_peers: &[PeerId]) {
+        peers.iter().for_each(|&peer| self.cluster.stop_peer(peer, World::cut_power));
+        wiped_peers.iter().for_each(|&peer| self.cluster.restore_backup(peer, None, false));
+        peers.iter().for_each(|&peer| self.cluster.start_peer(peer));
     }
 
     fn get_services(&self, peer: PeerId) -> Arc<crate::Services> {
@@ -216,8 +243,7 @@ fn home_that_is_cut_off_repairs_and_collects_and_the_other_sites_leave_it_alone(
     drive.simulation.block_on(drive.save_file("file", LONG_LENGTH));
     let first_tree = drive.find_tree(WRITER, "file");
     drive.run_until(|| drive.count_copies(HOME_SITE, first_tree) == [3, 1]);
-    let (inside, outside) = drive.partition_peers(HOME_SITE);
-    drive.simulation.partition_network(&inside, &outside);
+    drive.cut_off_home();
     drive.simulation.run_for(REPAIR_DELAY);
     drive.simulation.block_on(drive.save_file("file", LONG_LENGTH));
     let tree = drive.find_tree(WRITER, "file");
@@ -240,6 +266,121 @@ fn home_that_is_cut_off_repairs_and_collects_and_the_other_sites_leave_it_alone(
     drive.run_until(|| {
         matches!([first_tree, tree].map(|tree| drive.count_copies(HOME_SITE, tree)), [[0, 0], [3 | 4, 1]])
     });
+}
+
+#[test]
+fn no_bytes_at_one_site_are_omitted_unless_the_figure_is_marked_as_a_lower_bound() {
+    const FILE_COUNT: usize = 12;
+    let drive = HomeDrive::start(LONG_RETENTION_SECONDS);
+    drive.cut_off_home();
+    drive.simulation.run_for(REPAIR_DELAY * 2);
+    for index in 1..=FILE_COUNT {
+        drive.simulation.block_on(drive.save_file(&index.to_string(), LONG_LENGTH));
+        let report = drive.fetch_report(WRITER).unwrap();
+        assert_eq!(report.single_site_bytes as usize / LONG_LENGTH, index, "just after a save: {report:?}");
+    }
+    let is_count_complete = |has_lost_disk: bool| {
+        let report = drive.fetch_report(WRITER).expect("the home has a quorum");
+        let (file_count, is_complete) = (report.single_site_bytes as usize / LONG_LENGTH, report.is_counted());
+        // The replacement of a lost copy may count it too, if the other holders have not learned of that.
+        assert!(!is_complete || file_count == FILE_COUNT || has_lost_disk && file_count > FILE_COUNT, "{report:?}");
+        is_complete
+    };
+    let poll_status = |has_lost_disk| {
+        let end_time = drive.simulation.get_time() + REPAIR_DELAY * 2;
+        drive.run_until(|| is_count_complete(has_lost_disk) && drive.simulation.get_time() > end_time);
+    };
+    for (index, server) in list_site_servers(&drive.cluster.find_newest_roster(), HOME_SITE).into_iter().enumerate() {
+        let has_lost_disk = index >= 2;
+        drive.restart_peers(&[server], &[server][..has_lost_disk.into()]);
+        poll_status(has_lost_disk);
+        drive.cluster.stop_peer(server, World::crash_peer);
+        poll_status(has_lost_disk);
+        drive.cluster.start_peer(server);
+        poll_status(has_lost_disk);
+    }
+}
+
+#[test]
+fn home_works_alone_as_soon_as_its_creation_has_returned() {
+    for has_power_failure in [false, true] {
+        let drive = HomeDrive::start_without_home(LONG_RETENTION_SECONDS);
+        // Gossip gives the site no head, as if the outage overtook it.
+        deliver_only(&drive.simulation, |message| {
+            let methods = [Method::ANNOUNCE_RECORDS, Method::UPDATE_PROPOSAL, Method::DECIDED, Method::FETCH_HEADS];
+            leaves_home(message) || !is_at_site(message.destination, HOME_SITE) || !methods.contains(&message.method)
+        });
+        drive.create_home();
+        let peers = drive.cut_off_home();
+        drive.simulation.clear_message_filter();
+        if has_power_failure {
+            drive.restart_peers(&peers, &peers[..1]);
+        }
+        drive.simulation.run_for(if has_power_failure { REPAIR_DELAY * 3 } else { Duration::from_secs(1) });
+        drive.simulation.block_on(drive.save_file("file", SHORT_LENGTH));
+    }
+}
+
+#[test]
+fn peers_that_lose_their_disks_in_an_outage_open_their_home_after_a_cold_start_of_the_drive() {
+    let drive = HomeDrive::start(LONG_RETENTION_SECONDS);
+    drive.restart_peers(&drive.cluster.plan.topology.list_peers(), &[]);
+    drive.simulation.run_for(REPAIR_DELAY * 3);
+    let peers = drive.cut_off_home();
+    let wiped_peers = [peers[0], WRITER];
+    drive.restart_peers(&peers, &wiped_peers);
+    drive.simulation.run_for(REPAIR_DELAY * 3);
+    for peer in wiped_peers {
+        let (services, [from, to]) = (drive.get_services(peer), ["a", "b"].map(|name| format!("camp/{peer}-{name}")));
+        drive.simulation.block_on(async {
+            let mut events = services.subscribe_events("camp/").await.unwrap();
+            let etag = append_body(&drive.cluster, peer, &from, WriteOptions::default()).await.unwrap().etag;
+            let request = MoveRequest {
+                from: parse_path(&from),
+                to: parse_path(&to),
+                from_etag: Some(etag),
+                ..Default::default()
+            };
+            let etag = services.move_entry(request, WriteOptions::default()).await.unwrap().etag;
+            assert_eq!(services.get_info(&parse_path(&to), ReadOptions::default()).await.unwrap().etag, etag);
+            while events.next().await.unwrap().unwrap().etag != etag {}
+        });
+    }
+}
+
+#[test]
+fn pin_that_begins_while_the_servers_enter_an_epoch_of_the_home_gets_its_earlier_files() {
+    let drive = HomeDrive::start(LONG_RETENTION_SECONDS);
+    let (reader, path) = (drive.get_services(READER), parse_path("camp"));
+    drive.simulation.block_on(reader.list_directory(&path, Default::default(), ReadOptions::default())).unwrap();
+    drive.simulation.block_on(drive.save_file("file", LONG_LENGTH));
+    drive.simulation.run_for(REPAIR_DELAY);
+    deliver_only(&drive.simulation, |message| {
+        !(is_at_site(message.source, OTHER_SITE) && message.method == Method::READ_STATES && !message.is_reply)
+    });
+    drive.restart_peers(&drive.partition_peers(HOME_SITE).0, &[]);
+    drive.simulation.run_for(REPAIR_DELAY * 2);
+    drive.simulation.block_on(reader.add_pin(&path)).unwrap();
+    drive.simulation.run_for(REPAIR_DELAY);
+    drive.simulation.clear_message_filter();
+    drive.run_until(|| reader.pins.list_pins().iter().any(|pin| pin.complete && pin.local_bytes == LONG_LENGTH as u64));
+}
+
+#[test]
+fn off_site_copy_is_replaced_also_if_its_holder_was_absent_when_the_sender_restarted() {
+    let drive = HomeDrive::start(LONG_RETENTION_SECONDS);
+    drive.simulation.block_on(drive.save_file("file", LONG_LENGTH));
+    let tree @ (file_key, root) = drive.find_tree(WRITER, "file");
+    let head = drive.get_services(WRITER).heads.get_head(LogId::File(file_key)).unwrap();
+    let sender = head.entry.as_ref().unwrap().content.as_ref().unwrap().holders[0].peer;
+    drive.simulation.run_for(REPAIR_DELAY * 6);
+    let is_holder = |peer: &PeerId| drive.cluster.checker.lock_model().find_held_stripes(*peer, file_key, root).0 != 0;
+    let holder = drive.partition_peers(HOME_SITE).1.into_iter().find(is_holder).unwrap();
+    drive.cluster.restore_backup(holder, None, false);
+    drive.run_until(|| !drive.get_services(sender).liveness.is_live(holder));
+    drive.restart_peers(&[sender], &[]);
+    assert_eq!(drive.count_copies(HOME_SITE, tree), [3, 0]);
+    drive.run_until(|| drive.count_copies(HOME_SITE, tree) == [3, 1]);
 }
 
 #[test]
@@ -267,10 +408,34 @@ fn content_enters_the_new_site_of_a_home_once() {
     drive.run_until(|| trees[1..].iter().all(|&tree| drive.count_copies(site, tree) == [3, 1]));
 }
 
-/// Has the admin recover the drive without the home's site, and returns the files that it rolls back.
+#[test]
+fn moved_home_replaces_the_off_site_copies_on_each_lost_disk() {
+    let drive = HomeDrive::start(LONG_RETENTION_SECONDS);
+    let trees = Vec::from_iter((0..40).map(|index| {
+        let (writer, path) = ([WRITER, READER][index % 2], format!("camp/{index}"));
+        drive.simulation.block_on(append_body(&drive.cluster, writer, &path, WriteOptions::default())).unwrap();
+        drive.find_tree(writer, &index.to_string())
+    }));
+    drive.simulation.run_for(REPAIR_DELAY * 2);
+    let (admin, site_name) =
+        (drive.get_services(SERVER), &drive.cluster.find_newest_roster().sites[OTHER_SITE.0 as usize].name);
+    drive.simulation.block_on(admin.membership.move_home("camp", site_name, DEFAULT_TIMEOUT.into())).unwrap();
+    drive.simulation.run_for(REPAIR_DELAY * 9);
+    let is_holder = |&peer: &PeerId| {
+        let model = drive.cluster.checker.lock_model();
+        trees.iter().any(|&(file_key, root)| model.find_held_stripes(peer, file_key, root).0 != 0)
+    };
+    for server in Vec::from_iter(drive.partition_peers(OTHER_SITE).1.into_iter().filter(is_holder)) {
+        drive.restart_peers(&[server], &[server]);
+        drive.run_until(|| trees.iter().all(|&tree| drive.count_copies(OTHER_SITE, tree)[1] >= 1));
+        drive.simulation.run_for(REPAIR_DELAY);
+    }
+}
+
+/// Has the admin recover the drive without the home's servers, and returns the files that it rolls back.
 fn recover_without_home_site(drive: &HomeDrive) -> BTreeMap<String, RollbackInfo> {
     let servers = list_site_servers(&drive.cluster.find_newest_roster(), HOME_SITE);
-    drive.partition_peers(HOME_SITE).0.into_iter().for_each(|peer| drive.cluster.decommission_peer(peer));
+    servers.iter().for_each(|&server| drive.cluster.decommission_peer(server));
     drive.simulation.run_for(REPAIR_DELAY * 2);
     let request = RecoveryRequest { lost_servers: servers.into_iter().map(get_peer_name).collect() };
     drive.simulation.block_on(drive.get_services(SERVER).membership.recover_drive(request, REPAIR_DELAY * 6)).unwrap();
@@ -281,7 +446,7 @@ fn recover_without_home_site(drive: &HomeDrive) -> BTreeMap<String, RollbackInfo
 fn roll_back_files(drive: &HomeDrive) -> BTreeMap<String, RollbackInfo> {
     let (admin, mut files, mut next_cursor) = (drive.get_services(SERVER), BTreeMap::new(), Some(None));
     while let Some(cursor) = next_cursor {
-        let page = drive.simulation.block_on(admin.resaver.roll_back_files(&admin.repair, cursor)).unwrap();
+        let page = drive.simulation.block_on(admin.resaver.roll_back_files(cursor)).unwrap();
         files.extend(page.files.into_iter().map(|file| (file.path.as_str()["camp/".len()..].to_owned(), file)));
         next_cursor = page.next_cursor.map(Some);
     }
@@ -347,4 +512,89 @@ fn files_of_a_destroyed_site_continue_from_whole_transactions_that_have_left_it(
     // Until its part of the restored file set is settled, a head still shows the lost version.
     simulation.run_for(REPAIR_DELAY);
     assert_eq!(roll_back_files(&drive), BTreeMap::new());
+}
+
+/// Saves a version of `camp/plan` whose content stays at the site, and recovers the drive without that site.
+fn lose_newest_version(drive: &HomeDrive) -> (VersionInfo, Bytes) {
+    drive.simulation.run_for(REPAIR_DELAY);
+    deliver_only(&drive.simulation, |message| !(leaves_home(message) && has_content(message)));
+    let body = drive.simulation.block_on(drive.save_file("plan", LONG_LENGTH));
+    let (writer, path) = (drive.get_services(WRITER), parse_path("camp/plan"));
+    let version = drive.simulation.block_on(writer.get_info(&path, ReadOptions::default())).unwrap();
+    drive.simulation.run_for(REPAIR_DELAY);
+    drive.simulation.isolate_peer(WRITER);
+    drive.simulation.clear_message_filter();
+    assert_eq!(Vec::from_iter(recover_without_home_site(drive).keys()), ["plan"]);
+    (version, body)
+}
+
+fn list_names(drive: &HomeDrive) -> Vec<String> {
+    let (admin, path) = (drive.get_services(SERVER), parse_path("camp"));
+    let page = drive.simulation.block_on(admin.list_directory(&path, Default::default(), ReadOptions::default()));
+    page.unwrap().entries.into_iter().map(|entry| entry.name).collect()
+}
+
+#[test]
+fn laptop_saves_no_conflict_copy_of_the_restored_version_or_of_an_earlier_one() {
+    for later_version_count in [0, 1] {
+        let drive = HomeDrive::start(LONG_RETENTION_SECONDS);
+        drive.simulation.block_on(drive.save_file("plan", LONG_LENGTH));
+        drive
+            .simulation
+            .block_on(drive.read_file("plan", ReadOptions { min_version: 1, ..Default::default() }))
+            .unwrap();
+        for _ in 0..later_version_count {
+            drive.simulation.block_on(drive.save_file("plan", LONG_LENGTH));
+        }
+        lose_newest_version(&drive);
+        drive.simulation.run_for(REPAIR_DELAY * 12);
+        assert_eq!(list_names(&drive), ["plan"], "{later_version_count}");
+        assert_eq!(drive.simulation.block_on(drive.get_services(READER).resaver.list_saves()), []);
+    }
+}
+
+/// `sync` and `get` replace a local copy whose status is `Saved`.
+#[test]
+fn rolled_back_version_is_not_dispensable_although_its_content_is_uploaded_again() {
+    let drive = HomeDrive::start(LONG_RETENTION_SECONDS);
+    drive.simulation.block_on(drive.save_file("plan", LONG_LENGTH));
+    let (version, body) = lose_newest_version(&drive);
+    drive.simulation.heal_network();
+    let (writer, version) = (drive.get_services(WRITER), VersionRef { file_id: version.file_id, etag: version.etag });
+    drive.run_until(|| {
+        let status = drive.simulation.block_on(writer.get_version_status(version, DEFAULT_TIMEOUT));
+        let newest_version = writer.heads.get_head(LogId::File(version.file_id.0)).unwrap().get_version();
+        assert_ne!((newest_version, status), (3, Ok(VersionStatus::Saved)), "version 3 is the rollback");
+        newest_version == 4
+    });
+    assert!(
+        drive.simulation.block_on(drive.read_file("plan", ReadOptions { min_version: 4, ..Default::default() }))
+            == Ok(body)
+    );
+}
+
+/// `volume set --wait` polls these conditions.
+#[test]
+fn recovered_home_gets_all_of_its_content_at_a_new_site() {
+    let drive = HomeDrive::start(LONG_RETENTION_SECONDS);
+    drive.simulation.block_on(drive.save_file("plan", LONG_LENGTH));
+    lose_newest_version(&drive);
+    let (admin, site_name) =
+        (drive.get_services(SERVER), &drive.cluster.find_newest_roster().sites[OTHER_SITE.0 as usize].name);
+    drive.simulation.block_on(admin.membership.move_home("camp", site_name, DEFAULT_TIMEOUT.into())).unwrap();
+    drive.run_until(|| {
+        let roster = admin.roster.get_roster();
+        roster.iterate_volumes().all(|volume| describe_volume(&roster, volume).settled)
+            && drive.fetch_report(SERVER).is_some_and(|report| report.incomplete_version_count == Some(0))
+    });
+    assert!(drive.count_copies(OTHER_SITE, drive.find_tree(SERVER, "plan"))[0] >= 3);
+}
+
+#[test]
+fn volume_cannot_have_the_name_of_the_directory_for_recovered_files() {
+    let drive = HomeDrive::start_without_home(LONG_RETENTION_SECONDS);
+    for name in ["lost+found", "Lost+Found", "lost+found-0123456789abcdef"] {
+        let result = drive.simulation.block_on(create_home(&drive.get_services(SERVER), name, HOME_SITE));
+        assert!(matches!(result, Err(DriveError::InvalidRequest(_))), "{name}: {result:?}");
+    }
 }

@@ -164,6 +164,26 @@ fn outage_shorter_than_the_timeout_repeats_only_the_fragments_in_flight() {
 }
 
 #[test]
+fn streamed_saves_repeat_only_the_chunks_in_flight_at_each_outage() {
+    for (pause_seconds, outage_seconds) in [(31, 3), (25, 4), (12, 7)] {
+        let site = SlowSite::start(1, BYTES_PER_SECOND);
+        let other_servers = Vec::from_iter((0..SERVER_COUNT).map(PeerId).filter(|server| !site.peers.contains(server)));
+        let outages = async {
+            for _ in 0..2 {
+                site.simulation.sleep(Duration::from_secs(pause_seconds)).await;
+                site.simulation.partition_network(&Vec::from_iter(site.peers.clone()), &other_servers);
+                site.simulation.sleep(Duration::from_secs(outage_seconds)).await;
+                site.simulation.heal_network();
+            }
+        };
+        let import = site.import_files(&[5_000_000; 4]);
+        let saved_bytes = site.simulation.block_on(futures::future::join(import, outages)).0;
+        // Each outage may cost a chunk of 1 MiB.
+        site.assert_copies(saved_bytes, 1.12);
+    }
+}
+
+#[test]
 fn import_survives_the_crash_of_any_remote_server() {
     for index in 0..4 {
         let site = SlowSite::start(1, BYTES_PER_SECOND);

@@ -37,7 +37,11 @@ impl Fixture {
 
     /// Commits only the row, as a call that is interrupted does.
     fn add_row(&self, name: &str, site: Option<usize>) -> Volume {
-        let request = NewVolume { name: name.to_owned(), home: site.map(|site| self.get_site_name(site)) };
+        let request = NewVolume {
+            name: name.to_owned(),
+            home: site.map(|site| self.get_site_name(site)),
+            ..NewVolume::default()
+        };
         let admin = self.cluster.get_services(SERVER).unwrap();
         let volume = self.simulation.block_on(admin.membership.add_volume_row(&request, DEFAULT_TIMEOUT)).unwrap();
         self.simulation.run_for(DEFAULT_TIMEOUT);

@@ -239,7 +239,7 @@ impl Administrator {
         let spec = topology.describe_peer(topology.get_joining_peer(), kind);
         let enrol = async move |services: Arc<Services>| {
             let member = spec.member.clone();
-            let request = InvitationRequest { member, role: None, kind, max_uses: 1, ttl_seconds: TICKET_TTL_SECONDS };
+            let request = InvitationRequest::new(member, kind, TICKET_TTL_SECONDS);
             let invitation = services.membership.create_invitation(request, CALL_TIMEOUT).await?;
             let ticket: Ticket = invitation.ticket.parse().expect("an issued ticket parses");
             services.membership.enrol_peer(ticket.sign_request(spec)).await?;

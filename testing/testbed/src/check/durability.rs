@@ -14,6 +14,10 @@ pub(super) fn check_durability(index: &Index<'_>, requirements: Requirements, vi
     for log in index.writes.values() {
         check_replicas(index, log, violations);
     }
+    // No fault of a run may undo a save, so such a report shows either a loss or a false alarm.
+    for (peer, saves) in &index.undone_saves {
+        violations.add(Rule::Durability, format!("{peer} reports undone saves: {saves}"), []);
+    }
     if index.audit_start.is_some() {
         for (path, file) in &index.files {
             check_audit_coverage(index, path, file, violations);
@@ -68,9 +72,13 @@ fn check_audit_coverage(index: &Index<'_>, path: &str, file: &FileLog<'_>, viola
             let last_request = file.calls.iter().rfind(is_last_request);
             last_request.is_some_and(|call| index.may_be_expired(file, *number, call.end))
         };
+        let is_collected = || {
+            let last_history = file.calls.iter().rfind(|call| matches!(call.request, Request::History { .. }));
+            last_history.is_some_and(|call| call.reply.is_success() && index.may_be_collected(file, *number, call.end))
+        };
         let is_read = version.state == Some(FileState::Absent)
             || requests.iter().any(|request| matches!(request, Request::Read { part: ReadPart::Whole, .. }));
-        if !(is_listed && (is_read || is_expired())) {
+        if !(is_listed && (is_read || is_expired()) || is_collected()) {
             let problem = if is_listed { "could not be read" } else { "was not in the history" };
             let last_failure =
                 file.calls.iter().copied().rfind(|call| index.is_audit(call) && !call.reply.is_success());

@@ -7,8 +7,8 @@ use crate::client::Version;
 use crate::content::{Content, WriteId};
 use crate::inspection::remove_epoch;
 use crate::record::{
-    Call, ConflictCopy, DiskCheck, Entry, EventStream, Fault, Location, ReadPart, Reply, Request, Timestamp, Write,
-    WritePart,
+    Call, ConflictCopy, DiskCheck, Entry, EventStream, Fault, HomeOutage, Location, Mechanism, ReadPart, Reply,
+    Request, Timestamp, Write, WritePart,
 };
 
 /// A write with all of its attempts.
@@ -150,6 +150,12 @@ impl<'a> FileLog<'a> {
     pub fn iter_observations(&self) -> impl Iterator<Item = &Observation<'a>> {
         self.versions.values().flat_map(|version| &version.observations)
     }
+
+    /// Returns whether the write that superseded `version` can have begun `duration` before `time`.
+    fn may_be_superseded_for(&self, version: u64, duration: Duration, time: Timestamp) -> bool {
+        let mut writes = self.versions.get(&(version + 1)).into_iter().flat_map(|successor| &successor.candidates);
+        writes.any(|(write, _)| write.get_start() + duration <= time)
+    }
 }
 
 /// The input of every rule.
@@ -168,6 +174,13 @@ pub(super) struct Index<'a> {
     pub audit_start: Option<Timestamp>,
     /// `None` if no version expires during the run.
     pub retention: Option<Duration>,
+    /// `None` if no record is collected during the run.
+    pub record_lifetime: Option<Duration>,
+    /// `None` if the drive has no homes.
+    pub repair_delay: Option<Duration>,
+    pub home_outages: Vec<&'a HomeOutage>,
+    pub required_mechanisms: Vec<Mechanism>,
+    pub undone_saves: Vec<(&'a String, &'a serde_json::Value)>,
 }
 
 /// Groups the write calls of `entries` by write ID.
@@ -196,6 +209,11 @@ impl<'a> Index<'a> {
             files: BTreeMap::new(),
             audit_start: None,
             retention: None,
+            record_lifetime: None,
+            repair_delay: None,
+            home_outages: Vec::new(),
+            required_mechanisms: Vec::new(),
+            undone_saves: Vec::new(),
         };
         for entry in entries {
             match entry {
@@ -207,7 +225,12 @@ impl<'a> Index<'a> {
                 Entry::ConflictCopy(copy) => index.conflict_copies.push(copy),
                 Entry::DiskCheck(check) => index.disk_checks.push(check),
                 Entry::Servers(servers) => index.servers = Some(servers),
-                Entry::DirectoryWorkload | Entry::SwapWorkload => {}
+                Entry::RecordLifetime(lifetime) => index.record_lifetime = Some(*lifetime),
+                Entry::RepairDelay(delay) => index.repair_delay = Some(*delay),
+                Entry::HomeOutage(outage) => index.home_outages.push(outage),
+                Entry::RequiredMechanism(mechanism) => index.required_mechanisms.push(*mechanism),
+                Entry::UndoneSaves(saves) => index.undone_saves.extend(saves),
+                Entry::DirectoryWorkload | Entry::SwapWorkload | Entry::AccessWorkload(_) => {}
             }
         }
         for log in writes.values() {
@@ -242,9 +265,12 @@ impl<'a> Index<'a> {
 
     /// Returns whether the write that superseded `version` can have begun a retention period before `time`.
     pub fn may_be_expired(&self, file: &FileLog<'_>, version: u64, time: Timestamp) -> bool {
-        self.retention.zip(file.versions.get(&(version + 1))).is_some_and(|(retention, successor)| {
-            successor.candidates.iter().any(|(write, _)| write.get_start() + retention <= time)
-        })
+        self.retention.is_some_and(|retention| file.may_be_superseded_for(version, retention, time))
+    }
+
+    /// Like [`Self::may_be_expired`], for the lifetime of the version's record.
+    pub fn may_be_collected(&self, file: &FileLog<'_>, version: u64, time: Timestamp) -> bool {
+        self.record_lifetime.is_some_and(|lifetime| file.may_be_superseded_for(version, lifetime, time))
     }
 
     fn get_file_mut(&mut self, path: &str) -> &mut FileLog<'a> {

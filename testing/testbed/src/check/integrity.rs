@@ -54,7 +54,11 @@ fn is_well_formed(call: &Call) -> bool {
         }
         (_, Reply::Problem { status, code, .. }) => EXPECTED_PROBLEMS.contains(&(*status, code)),
         (Request::History { path, .. }, Reply::Versions(versions)) => {
-            versions.iter().zip(1..).all(|(version, number)| version.version == number && version.path == *path)
+            let first_number = versions.first().map_or(1, |first| first.version.max(1));
+            versions
+                .iter()
+                .zip(first_number..)
+                .all(|(version, number)| version.version == number && version.path == *path)
         }
         _ => true,
     }

@@ -3,13 +3,16 @@
 //! `index` groups the calls by file, `attribution` finds the write behind each version and its expected content, and
 //! each other module checks one promise.
 
+mod access;
 mod attribution;
 mod conflict_copies;
+mod coverage;
 mod directories;
 mod disks;
 mod durability;
 mod events;
 mod freshness;
+mod homes;
 mod index;
 mod integrity;
 mod leases;
@@ -33,7 +36,7 @@ pub(crate) use progress::VISIBILITY_BOUND;
 pub(crate) use retention::list_expired_versions;
 use serde::Serialize;
 
-use crate::record::{Call, Entry};
+use crate::record::{Call, Entry, Mechanism};
 use crate::statistics::Percentiles;
 
 /// One bug tends to cause many violations of a rule; the first few identify it.
@@ -48,6 +51,10 @@ pub enum Rule {
     Durability,
     /// P1: whenever a status is clean, the disks of 3 hosts retain every object of every retained version.
     CleanStatus,
+    /// P1: they also retain it at 2 sites. In a home that holds for newest versions, after `repair_delay`.
+    SecondSite,
+    /// P1: a history lacks a version only once the lifetime of its record has passed.
+    Collection,
     /// P1: a superseded version stays readable for the retention period, and is then collected.
     Retention,
     /// P1: a saved file is at exactly one path, whichever directories were moved or removed.
@@ -90,6 +97,14 @@ pub enum Rule {
     EventCompleteness,
     /// P5: after a removal, versions use the new key, and the removed member neither reads nor writes them.
     Revocation,
+    /// P5: a peer saves and leases only with write access, and shows only versions from a time with read access.
+    AccessControl,
+    /// A grant takes effect on each peer, which is then not denied until it loses that access.
+    GrantedAccess,
+    /// While a home's site is cut off, each peer there works in it, and each other peer works outside it.
+    HomeAvailability,
+    /// The record shows each mechanism that the run is meant to test.
+    Coverage,
     /// Enough calls succeed for the other rules to mean something, and every file is writable after healing.
     Progress,
 }
@@ -121,6 +136,8 @@ pub struct CheckReport {
     pub fault_counts: BTreeMap<String, usize>,
     /// The number of clean statuses that were compared with the servers' disks.
     pub disk_check_count: usize,
+    /// For each mechanism that the run is meant to test, how often the record shows it.
+    pub evidence_counts: BTreeMap<Mechanism, usize>,
     /// The number of files.
     pub file_count: usize,
     /// The number of versions of all files.
@@ -143,6 +160,15 @@ impl CheckReport {
 /// Checks `entries` against every rule.
 pub fn check_record(entries: &[Entry], requirements: Requirements) -> CheckReport {
     let mut violations = Violations::default();
+    let entries_without_refusals = access::AccessTimeline::from_entries(entries).map(|timeline| {
+        let writes = index::group_writes(entries);
+        let mut index = Index::new(entries, &writes);
+        attribution::attribute_versions(&mut index, &mut Violations::default());
+        access::check_access(&index, &timeline, &mut violations);
+        timeline.remove_refusals(entries)
+    });
+    let reply_counts = progress::count_replies(&Index::new(entries, &BTreeMap::new()));
+    let entries = entries_without_refusals.as_deref().unwrap_or(entries);
     let writes = index::group_writes(entries);
     let mut index = Index::new(entries, &writes);
     integrity::check_reply_formats(&index, &mut violations);
@@ -158,6 +184,9 @@ pub fn check_record(entries: &[Entry], requirements: Requirements) -> CheckRepor
         durability::check_durability(&index, requirements, &mut violations);
         disks::check_disks(&index, &mut violations);
         retention::check_retention(&index, &mut violations);
+        retention::check_collection(&index, &mut violations);
+        homes::check_home_outages(&index, &mut violations);
+        coverage::check_coverage(&index, &mut violations);
         linear_history::check_linear_history(&index, &mut violations);
         conflict_copies::check_conflict_copies(&index, &mut violations);
         leases::check_leases(&index, &mut violations);
@@ -175,7 +204,12 @@ pub fn check_record(entries: &[Entry], requirements: Requirements) -> CheckRepor
         *fault_counts.entry(fault.kind.clone()).or_default() += 1;
     }
     CheckReport {
-        reply_counts: progress::count_replies(&index),
+        reply_counts,
+        evidence_counts: index
+            .required_mechanisms
+            .iter()
+            .map(|&it| (it, coverage::count_evidence(&index, it)))
+            .collect(),
         fault_counts,
         disk_check_count: index.disk_checks.len(),
         file_count: index.files.len(),
@@ -204,6 +238,9 @@ impl fmt::Display for CheckReport {
             )?;
         }
         writeln!(formatter, "faults: {:?}; disk checks: {}", self.fault_counts, self.disk_check_count)?;
+        if !self.evidence_counts.is_empty() {
+            writeln!(formatter, "evidence: {:?}", self.evidence_counts)?;
+        }
         writeln!(formatter, "visibility on connected peers, ms: {}", self.visibility_ms)?;
         let violation_count: usize = self.violations.0.values().map(Vec::len).sum();
         write!(

@@ -44,6 +44,7 @@ pub(super) fn count_replies(index: &Index<'_>) -> BTreeMap<&'static str, BTreeMa
             Request::History { .. } => "history",
             Request::AcquireLease { .. } | Request::RenewLease { .. } | Request::ReleaseLease { .. } => "lease",
             Request::Remove { .. } => "removal",
+            Request::SetAccess { .. } => "access change",
             Request::ReceiveEvent => "event",
             Request::RemoveDirectory { .. } => "directory removal",
             Request::AddPin { .. } => "pin",

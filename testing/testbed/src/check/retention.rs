@@ -6,7 +6,7 @@ use std::time::Duration;
 use super::attribution::attribute_versions;
 use super::index::{Index, group_writes};
 use super::{Rule, Violations};
-use crate::record::{Call, Entry, ReadMode, Request, Timestamp};
+use crate::record::{Call, Entry, ReadMode, Reply, Request, Timestamp};
 
 /// If the audit tries at least this many expired versions, caches cannot explain that all of them are readable.
 const MIN_EXPIRED_READS: usize = 50;
@@ -22,6 +22,23 @@ pub(crate) fn list_expired_versions(entries: &[Entry], time: Timestamp) -> HashS
         index.files.iter().flat_map(|(path, file)| file.versions.keys().map(move |&number| (path, file, number)));
     let expired = versions.filter(|&(_, file, number)| index.may_be_expired(file, number, time));
     expired.map(|(path, _, number)| (path.clone(), number)).collect()
+}
+
+/// If `call` returned a history without its first versions, returns the path and the newest of those.
+pub(super) fn find_collected_prefix(call: &Call) -> Option<(&str, u64)> {
+    let (Request::History { path, .. }, Reply::Versions(versions)) = (&call.request, &call.reply) else { return None };
+    versions.first().filter(|first| first.version > 1).map(|first| (path.as_str(), first.version - 1))
+}
+
+pub(super) fn check_collection(index: &Index<'_>, violations: &mut Violations) {
+    for &call in &index.calls {
+        if let Some((path, number)) = find_collected_prefix(call)
+            && !index.may_be_collected(&index.files[path], number, call.end)
+        {
+            let message = format!("{path}: the history lacks version {number} before the end of its record's lifetime");
+            violations.add(Rule::Collection, message, [call]);
+        }
+    }
 }
 
 pub(super) fn check_retention(index: &Index<'_>, violations: &mut Violations) {

@@ -7,14 +7,18 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
 use rand::rngs::SmallRng;
+use serde_json::json;
 use tokio::sync::Semaphore;
 
+use super::access::AccessWorkload;
 use super::directories::DirectoryWorkload;
+use super::membership::create_volume;
 use super::swaps::SwapWorkload;
-use super::workload::Workload;
-use super::{WorkloadKind, command_line, large_files, pins, restores, slow_uploads, small_edits, webdav};
+use super::workload::{CLIENT_TIMEOUT, Workload};
+use super::{WorkloadKind, command_line, imports, large_files, pins, restores, slow_uploads, small_edits, webdav};
+use crate::homes::format_home_name;
 use crate::load::{Recorder, WriteKind, run_open_loop};
-use crate::record::Request;
+use crate::record::{Request, Timestamp};
 use crate::{PeerKind, retry_until_ok};
 
 const SETUP_TIMEOUT: Duration = Duration::from_secs(60);
@@ -25,6 +29,7 @@ pub(super) struct AdditionalWorkloads {
     upload_permits: Semaphore,
     pub directories: Option<DirectoryWorkload>,
     pub swaps: Option<Arc<SwapWorkload>>,
+    pub access: Vec<(WorkloadKind, AccessWorkload)>,
 }
 
 impl AdditionalWorkloads {
@@ -36,24 +41,32 @@ impl AdditionalWorkloads {
             _ => pins::list_paths(&workload, *kind),
         });
         try_join_all(paths.map(|path| create_file(&workload, path))).await?;
-        let directories = kinds.contains(&WorkloadKind::Directories).then(|| DirectoryWorkload::new(workload.clone()));
+        let (mut directories, mut swaps, mut access) = (None, None, Vec::new());
+        for &kind in kinds {
+            match kind {
+                WorkloadKind::Directories => {
+                    let recorder = create_recorder(&workload, "directories").await?;
+                    directories = Some(DirectoryWorkload::new(workload.clone(), recorder));
+                }
+                WorkloadKind::Swaps => {
+                    let recorder = create_recorder(&workload, "swaps").await?;
+                    swaps = Some(Arc::new(SwapWorkload::new(workload.clone(), recorder)));
+                }
+                WorkloadKind::Access | WorkloadKind::ReadOnly => {
+                    access.push((kind, AccessWorkload::prepare(workload.clone(), kind == WorkloadKind::Access).await?));
+                }
+                _ => {}
+            }
+        }
         let upload_permits = Semaphore::new(slow_uploads::CONCURRENCY);
-        let swaps = kinds
-            .contains(&WorkloadKind::Swaps)
-            .then(|| SwapWorkload::new(workload.clone()).map(Arc::new))
-            .transpose()?;
-        Ok(Arc::new(Self {
-            workload,
-            kinds: kinds.to_vec(),
-            upload_permits,
-            directories: directories.transpose()?,
-            swaps,
-        }))
+        Ok(Arc::new(Self { workload, kinds: kinds.to_vec(), upload_permits, directories, swaps, access }))
     }
 
     /// Returns the recorders of the workloads that have their own.
     pub fn list_recorders(&self) -> impl Iterator<Item = &Recorder> {
-        self.directories.iter().map(|load| &load.recorder).chain(self.swaps.iter().map(|load| &load.recorder))
+        let recorders = self.directories.iter().map(|load| &load.recorder);
+        let recorders = recorders.chain(self.swaps.iter().map(|load| &load.recorder));
+        recorders.chain(self.access.iter().map(|(_, load)| &load.recorder))
     }
 
     /// Runs each workload for `duration`, or until `has_failed` is set.
@@ -65,7 +78,8 @@ impl AdditionalWorkloads {
                 (!has_failed.load(Ordering::Relaxed)).then(|| workloads.clone().run_operation(kind, rng))
             })
         });
-        try_join_all(loads).await.map(drop)
+        let changes = self.access.iter().map(|(_, load)| load.run_changes(Timestamp::now() + duration, seed));
+        tokio::try_join!(try_join_all(loads), try_join_all(changes)).map(drop)
     }
 
     async fn run_operation(self: Arc<Self>, kind: WorkloadKind, mut rng: SmallRng) {
@@ -74,6 +88,11 @@ impl AdditionalWorkloads {
                 self.directories.as_ref().expect("each kind was prepared").run_operation(&mut rng).await;
             }
             WorkloadKind::Swaps => self.swaps.as_ref().expect("each kind was prepared").run_operation(&mut rng).await,
+            WorkloadKind::Access | WorkloadKind::ReadOnly => {
+                let (_, load) = self.access.iter().find(|(other, _)| *other == kind).expect("each kind was prepared");
+                load.run_operation(&mut rng).await;
+            }
+            WorkloadKind::Imports => imports::run_operation(&self.workload, &mut rng).await,
             WorkloadKind::CommandLine => command_line::run_operation(&self.workload, &mut rng).await,
             WorkloadKind::LargeFiles => large_files::run_operation(&self.workload, &mut rng).await,
             WorkloadKind::Pins => pins::run_operation(&self.workload, &mut rng).await,
@@ -86,6 +105,16 @@ impl AdditionalWorkloads {
             WorkloadKind::Webdav => webdav::run_operation(&self.workload, &mut rng).await,
         }
     }
+}
+
+/// Creates the record in the subdirectory `name`. In a run with homes, the directory of its load is one more home.
+async fn create_recorder(workload: &Workload, name: &str) -> Result<Recorder> {
+    let mut recorder = Recorder::create_in(&workload.deployment.output_directory.join(name), CLIENT_TIMEOUT)?;
+    if workload.home_count > 0 {
+        recorder.run_name = format_home_name(&recorder.run_name, 0);
+        create_volume(workload, &recorder.run_name, json!({"home": workload.deployment.endpoints[0].site})).await?;
+    }
+    Ok(recorder)
 }
 
 /// Creates `path` and waits until every server has it, so that a pin cannot be complete without it.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use futures::StreamExt;
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use parking_lot::Mutex;
 use rand::seq::{IndexedRandom, IteratorRandom};
 
@@ -15,6 +15,7 @@ use super::injector::Injector;
 use super::workload::{RETRY_INTERVAL, Workload};
 use super::{FaultOptions, WorkloadKind, large_files, pins, webdav};
 use crate::check::list_expired_versions;
+use crate::client::Method;
 use crate::deployment::Endpoint;
 use crate::load::{Recorder, WriteKind};
 use crate::record::{Entry, ReadMode, ReadPart, Reply, Request, Timestamp, split_path};
@@ -26,6 +27,8 @@ const RECOVERY_TIMEOUT: Duration = Duration::from_secs(120);
 /// The audit stops retrying once no call has succeeded for this long.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_ATTEMPTS: usize = 60;
+/// Covers a record's lifetime, and the checkpoints after it.
+const COLLECTION_TIMEOUT: Duration = Duration::from_secs(180);
 const CONCURRENCY: usize = 96;
 /// Each peer lists at most this many directories, drawn at random.
 const LISTINGS_PER_PEER: usize = 100;
@@ -62,14 +65,23 @@ pub(super) async fn run_audit(
     if let Some(swaps) = &additional.swaps {
         swaps.prepare_audit(auditor.list_fastest_endpoints()[0]).await?;
     }
-    auditor.append_to_every_file().await;
+    let access_auditors = additional.access.iter().map(|(_, load)| {
+        load.recorder.append_entry(&Entry::AuditStart(start));
+        let (recorder, endpoints) = (&load.recorder, vec![load.get_admin()?]);
+        Ok(Auditor { recorder, endpoints, last_success: Mutex::new(start), has_expiring_versions: false })
+    });
+    let access_auditors: Vec<_> = access_auditors.collect::<Result<_>>()?;
+    join_all(access_auditors.iter().chain([&auditor]).map(Auditor::append_to_every_file)).await;
     let collection_end = Timestamp::now() + options.retention.map_or(Duration::ZERO, get_collection_delay);
     tokio::join!(auditor.list_until_converged(), watchers.drain_streams());
     tokio::time::sleep(collection_end - Timestamp::now()).await;
+    if options.collect_records {
+        auditor.wait_for_collected_record().await;
+    }
     let destroyed = injector.destroy_servers(options.destroy_relays).await?;
     eprintln!("{} reading every version, without {destroyed:?}", Timestamp::now());
     auditor.endpoints.retain(|endpoint| !destroyed.contains(&endpoint.name.as_str()));
-    auditor.read_every_version().await?;
+    try_join_all(access_auditors.iter().chain([&auditor]).map(Auditor::read_every_version)).await?;
     if let Some(directories) = &additional.directories {
         directories.run_audit(&auditor.list_fastest_endpoints()).await?;
     }
@@ -79,6 +91,7 @@ pub(super) async fn run_audit(
     if options.workloads.contains(&WorkloadKind::Webdav) {
         webdav::run_audit(workload, auditor.list_fastest_endpoints()[0]).await?;
     }
+    auditor.record_undone_saves().await;
     let pinned_paths: Vec<_> = options.workloads.iter().flat_map(|&kind| pins::list_paths(workload, kind)).collect();
     if !pinned_paths.is_empty() {
         pins::run_audit(workload, &auditor.endpoints, &pinned_paths).await?;
@@ -171,6 +184,29 @@ impl Auditor<'_> {
             })
         });
         run_concurrently(listings).await;
+    }
+
+    async fn record_undone_saves(&self) {
+        let replies = self.endpoints.iter().map(async |endpoint| {
+            let mut reply: serde_json::Value = endpoint.client.build_call(Method::GET, "/v1/undone").await.ok()?;
+            reply["saves"].get(0)?;
+            Some((endpoint.name.clone(), reply["saves"].take()))
+        });
+        self.recorder.append_entry(&Entry::UndoneSaves(join_all(replies).await.into_iter().flatten().collect()));
+    }
+
+    /// Waits until the longest history has lost its first version. The checker reports if none ever does.
+    async fn wait_for_collected_record(&self) {
+        let files = self.recorder.list_known_files();
+        let Some((path, _)) = files.iter().max_by_key(|(_, file)| file.version) else { return };
+        let deadline = Timestamp::now() + COLLECTION_TIMEOUT;
+        while Timestamp::now() < deadline {
+            let request = Request::History { path: path.clone(), is_latest: true };
+            match self.recorder.send_call(self.endpoints[0], request).await {
+                Reply::Versions(versions) if versions.first().is_some_and(|first| first.version > 1) => return,
+                _ => tokio::time::sleep(RETRY_INTERVAL).await,
+            }
+        }
     }
 
     /// Reading the whole history over slow links would take longer than the load did.

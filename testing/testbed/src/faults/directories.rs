@@ -63,10 +63,9 @@ pub(super) struct DirectoryWorkload {
 }
 
 impl DirectoryWorkload {
-    pub fn new(workload: Arc<Workload>) -> Result<Self> {
-        let recorder = Recorder::create_in(&workload.deployment.output_directory.join("directories"), CLIENT_TIMEOUT)?;
+    pub fn new(workload: Arc<Workload>, recorder: Recorder) -> Self {
         recorder.append_entry(&Entry::DirectoryWorkload);
-        Ok(Self { workload, recorder })
+        Self { workload, recorder }
     }
 
     pub async fn run_operation(&self, rng: &mut SmallRng) {

@@ -31,8 +31,8 @@ const PROBLEM_PRINT_INTERVAL: Duration = Duration::from_secs(30);
 /// Without a fault in between, checks are this many times their own duration apart, and at least `MIN_CHECK_INTERVAL`.
 const CHECK_INTERVAL_FACTOR: u32 = 4;
 const MIN_CHECK_INTERVAL: Duration = Duration::from_secs(2);
-/// Problems that describe the test's network or machine, and say nothing about stored data.
-const UNRELATED_PROBLEMS: [&str; 1] = ["single_inbound_site"];
+/// Problems that describe the test's network or fleet, and say nothing about stored data.
+const UNRELATED_PROBLEMS: [&str; 2] = ["single_inbound_site", "single_admin_peer"];
 /// What a server logs when a read finds a replica damaged.
 const DROP_MESSAGE: &str = "dropped a corrupt object";
 
@@ -61,6 +61,7 @@ pub(super) async fn find_clean_peer(workload: &Workload) -> Result<&str> {
 struct Disk {
     name: String,
     host: String,
+    site: String,
     /// Whether the test has flipped bits on it. Its server cannot know of damage that it has not read yet.
     may_be_damaged: bool,
     /// `None` if the test's damage makes it unreadable.
@@ -75,37 +76,74 @@ impl Disk {
     }
 }
 
+/// A kind of failure domain.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Domain {
+    Host,
+    Site,
+}
+
+impl Domain {
+    /// Returns whether `holders` are in enough different domains of this kind.
+    fn is_covered_by(self, holders: &[&Disk]) -> bool {
+        match self {
+            Self::Host => BTreeSet::from_iter(holders.iter().map(|disk| &disk.host)).len() >= REPLICA_COUNT,
+            Self::Site => holders.iter().any(|disk| disk.site != holders[0].site),
+        }
+    }
+}
+
 /// The trees of all versions that any check has seen, so that one is still judged after every disk has lost it.
 #[derive(Default)]
 struct Trees {
     roots: BTreeMap<String, Option<Object>>,
     children: HashMap<String, Vec<Object>>,
     /// By etag, the last recorded result.
-    shortfalls: HashMap<String, Option<String>>,
+    shortfalls: HashMap<Domain, HashMap<String, Option<String>>>,
+    /// By object, the names of its holders in the first check that saw it.
+    first_holders: HashMap<String, BTreeSet<String>>,
 }
 
 impl Trees {
     /// Returns the results that differ from those of the previous call.
-    fn update_shortfalls(&mut self, disks: &mut [Disk]) -> BTreeMap<String, Option<String>> {
+    fn update_shortfalls(&mut self, disks: &mut [Disk], domain: Domain) -> BTreeMap<String, Option<String>> {
         for contents in disks.iter_mut().filter_map(|disk| disk.contents.as_mut()) {
             self.roots.append(&mut contents.roots);
             self.children.extend(std::mem::take(&mut contents.children));
         }
         let mut known_results = HashMap::new();
         let results = self.roots.iter().map(|(etag, root)| {
-            (etag.clone(), root.as_ref().and_then(|root| self.find_shortfall(root, disks, &mut known_results)))
+            (etag.clone(), root.as_ref().and_then(|root| self.find_shortfall(root, disks, domain, &mut known_results)))
         });
+        let previous = self.shortfalls.get(&domain);
         let changes: BTreeMap<_, _> =
-            results.filter(|(etag, result)| self.shortfalls.get(etag) != Some(result)).collect();
-        self.shortfalls.extend(changes.clone());
+            results.filter(|(etag, result)| previous.and_then(|results| results.get(etag)) != Some(result)).collect();
+        self.shortfalls.entry(domain).or_default().extend(changes.clone());
         changes
     }
 
-    /// Describes an object of the tree `object` that too few hosts retain.
+    /// Returns [`DiskCheck::moved_object_count`].
+    fn count_moved_objects(&mut self, disks: &[Disk]) -> usize {
+        let mut holders: HashMap<_, BTreeSet<_>> = HashMap::new();
+        for disk in disks {
+            for id in disk.contents.iter().flat_map(|contents| &contents.replicas) {
+                holders.entry(id).or_default().insert(disk.name.clone());
+            }
+        }
+        let has_moved = |(id, holders): &(&String, BTreeSet<String>)| {
+            let first_holders = self.first_holders.entry((*id).clone()).or_insert_with(|| holders.clone());
+            !holders.is_subset(first_holders)
+                && disks.iter().any(|disk| first_holders.contains(&disk.name) && !holders.contains(&disk.name))
+        };
+        holders.into_iter().filter(has_moved).count()
+    }
+
+    /// Describes an object of the tree `object` that is in too few failure domains.
     fn find_shortfall<'a>(
         &'a self,
         object: &'a Object,
         disks: &[Disk],
+        domain: Domain,
         known_results: &mut HashMap<&'a Object, Option<String>>,
     ) -> Option<String> {
         if let Some(result) = known_results.get(object) {
@@ -113,12 +151,12 @@ impl Trees {
         }
         let (id, height) = object;
         let holders: Vec<_> = disks.iter().filter(|disk| disk.has_replica(id)).collect();
-        let result = if BTreeSet::from_iter(holders.iter().map(|disk| &disk.host)).len() < REPLICA_COUNT {
+        let result = if !domain.is_covered_by(&holders) {
             let holders: Vec<_> = holders.iter().map(|disk| format!("{} on {}", disk.name, disk.host)).collect();
             Some(format!("object {id:.16} of height {height} is retained only by [{}]", holders.join(", ")))
         } else {
             let children = self.children.get(id).filter(|_| *height > 0);
-            children.into_iter().flatten().find_map(|child| self.find_shortfall(child, disks, known_results))
+            children.into_iter().flatten().find_map(|child| self.find_shortfall(child, disks, domain, known_results))
         };
         known_results.insert(object, result.clone());
         result
@@ -138,13 +176,14 @@ pub(super) struct DiskChecker<'a> {
     last_check_start: Cell<Timestamp>,
     /// By server, when bits were last flipped on its disk, unless a later check found that disk intact.
     damage_times: RefCell<BTreeMap<String, Timestamp>>,
+    has_seen_move: Cell<bool>,
 }
 
 impl<'a> DiskChecker<'a> {
     pub fn new(workload: &'a Workload, inspector: Option<PathBuf>) -> Self {
         let [last_fault_end, last_check_start] = [Timestamp::now(), Timestamp(0)].map(Cell::new);
-        let (running_fault_count, damage_times) = Default::default();
-        Self { workload, inspector, running_fault_count, last_fault_end, last_check_start, damage_times }
+        let (running_fault_count, damage_times, has_seen_move) = Default::default();
+        Self { workload, inspector, running_fault_count, last_fault_end, last_check_start, damage_times, has_seen_move }
     }
 
     /// Runs `fault`, during which no check begins.
@@ -154,6 +193,10 @@ impl<'a> DiskChecker<'a> {
         self.running_fault_count.update(|count| count - 1);
         self.last_fault_end.set(Timestamp::now());
         result
+    }
+
+    pub fn reads_disks(&self) -> bool {
+        self.inspector.is_some() && self.workload.deployment.fleet.is_some()
     }
 
     pub fn stop_checks(&self) {
@@ -189,6 +232,14 @@ impl<'a> DiskChecker<'a> {
             }
         }
         Ok(())
+    }
+
+    /// Waits until a check has found an object on another server, for at most [`REPAIR_TIMEOUT`].
+    pub async fn wait_for_moved_object(&self) {
+        let deadline = Timestamp::now() + REPAIR_TIMEOUT;
+        while !self.has_seen_move.get() && Timestamp::now() < deadline {
+            sleep(POLL_INTERVAL).await;
+        }
     }
 
     /// Polls statuses and checks disks. Returns only on an error.
@@ -255,7 +306,7 @@ impl<'a> DiskChecker<'a> {
                     Err(_) if may_be_damaged => None,
                     output => Some(serde_json::from_str(&output.with_context(|| format!("{name} is unreadable"))?)?),
                 };
-                anyhow::Ok(Disk { name, host, may_be_damaged, contents })
+                anyhow::Ok(Disk { name, host, site: server.spec.site.clone(), may_be_damaged, contents })
             }
         });
         let mut disks = try_join_all(inspections).await?;
@@ -263,10 +314,24 @@ impl<'a> DiskChecker<'a> {
             let contents = disks.iter().find(|disk| disk.name == *name).and_then(|disk| disk.contents.as_ref());
             start < *damage_time || !contents.is_some_and(|contents| contents.corrupt_replicas.is_empty())
         });
-        let changes = block_in_place(|| trees.update_shortfalls(&mut disks));
+        let [changes, site_changes] =
+            [Domain::Host, Domain::Site].map(|domain| block_in_place(|| trees.update_shortfalls(&mut disks, domain)));
+        let moved_object_count = trees.count_moved_objects(&disks);
+        self.has_seen_move.update(|has_seen_move| has_seen_move || moved_object_count > 0);
+        let batched_versions = disks.iter().flat_map(|disk| &disk.contents).flat_map(|it| &it.batched_versions);
+        let batched_record_count = BTreeSet::from_iter(batched_versions).len();
         let writers = disks.into_iter().filter_map(|disk| disk.contents).flat_map(|contents| contents.writers);
         let writers = writers.filter(|(etag, _)| changes.contains_key(etag)).collect();
-        let check = DiskCheck { start, end, peer: peer.to_owned(), changes, writers };
+        let check = DiskCheck {
+            start,
+            end,
+            peer: peer.to_owned(),
+            changes,
+            writers,
+            site_changes,
+            batched_record_count,
+            moved_object_count,
+        };
         self.workload.recorder.append_entry(&Entry::DiskCheck(check));
         Ok(true)
     }
@@ -295,16 +360,23 @@ mod tests {
         let contents = DiskContents {
             roots: [("etag".to_owned(), Some(("page".to_owned(), 1)))].into(),
             writers: BTreeMap::new(),
+            batched_versions: BTreeSet::new(),
             replicas: replicas.iter().map(|&id| id.to_owned()).collect(),
             corrupt_replicas: corrupt_replicas.iter().map(|&id| id.to_owned()).collect(),
             children: [("page".to_owned(), vec![("first".to_owned(), 0), ("second".to_owned(), 0)])].into(),
         };
-        Disk { name: "server".to_owned(), host: host.to_owned(), may_be_damaged: false, contents: Some(contents) }
+        Disk {
+            name: host.to_owned(),
+            host: host.to_owned(),
+            site: "perth".to_owned(),
+            may_be_damaged: false,
+            contents: Some(contents),
+        }
     }
 
     fn has_shortfall(third_disk: Disk) -> bool {
         let [first_disk, second_disk] = ["a", "b"].map(|host| build_disk(host, &["page", "first", "second"], &[]));
-        Trees::default().update_shortfalls(&mut [first_disk, second_disk, third_disk])["etag"].is_some()
+        Trees::default().update_shortfalls(&mut [first_disk, second_disk, third_disk], Domain::Host)["etag"].is_some()
     }
 
     #[test]
@@ -313,6 +385,28 @@ mod tests {
         assert!(has_shortfall(build_disk("b", &["page", "first", "second"], &[])));
         assert!(has_shortfall(build_disk("c", &["page", "first"], &[])));
         assert!(has_shortfall(build_disk("c", &["first", "second"], &[])));
+    }
+
+    #[test]
+    fn each_object_needs_two_sites() {
+        for (remote_replicas, has_shortfall) in [(&["page", "first", "second"][..], false), (&["page", "first"], true)]
+        {
+            let remote_disk = Disk { site: "kiruna".to_owned(), ..build_disk("b", remote_replicas, &[]) };
+            let mut disks = [build_disk("a", &["page", "first", "second"], &[]), remote_disk];
+            assert_eq!(Trees::default().update_shortfalls(&mut disks, Domain::Site)["etag"].is_some(), has_shortfall);
+        }
+    }
+
+    #[test]
+    fn an_object_has_moved_once_it_is_copied_and_released() {
+        let mut trees = Trees::default();
+        let mut count_moves = |old: &[&str], new: &[&str]| {
+            trees.count_moved_objects(&[build_disk("a", old, &[]), build_disk("b", new, &[])])
+        };
+        assert_eq!(
+            [count_moves(&["page"], &[]), count_moves(&["page"], &["page"]), count_moves(&[], &["page"])],
+            [0, 0, 1]
+        );
     }
 
     #[test]

@@ -13,6 +13,7 @@ use tokio::time::{sleep, timeout};
 use super::FaultOptions;
 use super::bit_flips::flip_bits;
 use super::disks::{DiskChecker, find_clean_peer};
+use super::home_outages::{cut_off_home, wait_for_settled_home};
 use super::membership::{drain_temporarily, move_home, remove_two_members, replace_server, retire_servers};
 use super::plan::{FaultKind, MAX_STATE_LOSSES, PlannedFault, Planner, Server};
 use super::workload::Workload;
@@ -45,7 +46,7 @@ impl<'a> Injector<'a> {
         let kinds = if options.only.is_empty() { FaultKind::value_variants() } else { &options.only };
         let kinds = kinds.iter().filter(|kind| options.homes > 0 || !kind.needs_homes());
         let kinds = kinds.filter(|kind| has_wan || !kind.needs_wan()).flat_map(|&kind| {
-            let is_drive_wide = kind.affects_all_peers() || kind.changes_roster();
+            let is_drive_wide = kind.affects_all_peers() || kind.changes_roster() || kind == FaultKind::HomeOutage;
             std::iter::repeat_n(kind, if is_drive_wide { 1 } else { PEER_FAULT_WEIGHT })
         });
         let peer_kinds = deployment.endpoints.iter().map(|endpoint| endpoint.kind).collect();
@@ -136,12 +137,22 @@ impl<'a> Injector<'a> {
     async fn run_fault(&self, fleet: &Fleet, fault: &PlannedFault) -> Result<()> {
         sleep(fault.delay).await;
         let target = &fleet.peers[fault.target];
+        let home = match fault.kind {
+            FaultKind::HomeOutage => {
+                Some(wait_for_settled_home(self.workload, &mut SmallRng::seed_from_u64(fault.seed)).await?)
+            }
+            _ => None,
+        };
         let active_peers = self.list_active_indexes().into_iter().map(|index| &fleet.peers[index]);
         let affected: Vec<_> = match fault.kind {
             kind if kind.affects_all_peers() => active_peers.collect(),
             FaultKind::RemoveMembers | FaultKind::Drain | FaultKind::RetireServers | FaultKind::MoveHome => Vec::new(),
             kind if kind.needs_wan() => {
-                let sites = list_disconnected_sites(&fleet.sites, &target.spec.site, fault);
+                let sites = list_disconnected_sites(
+                    &fleet.sites,
+                    home.as_ref().map_or(&target.spec.site, |it| &it.site),
+                    fault,
+                );
                 active_peers.filter(|peer| sites.contains(&peer.spec.site.as_str())).collect()
             }
             _ => vec![target],
@@ -151,11 +162,20 @@ impl<'a> Injector<'a> {
         eprintln!("{start} {kind} for {:.1?}: {:.100}", fault.duration, peers.join(" "));
         let result = async {
             affected.iter().try_for_each(|peer| peer.ensure_not_crashed())?;
-            self.inject_and_undo(target, &affected, fault).await?;
+            match &home {
+                Some(home) => {
+                    ensure!(
+                        affected.iter().all(|peer| peer.spec.site == home.site),
+                        "home-outage needs 2 inbound sites"
+                    );
+                    cut_off_home(self.workload, home, &affected).await?
+                }
+                None => self.inject_and_undo(target, &affected, fault).await?,
+            }
             try_join_all(affected.iter().map(|peer| self.wait_until_ready_or_removed(peer))).await
         };
         let is_status_trusted =
-            fault.kind.changes_roster() || fault.kind.needs_wan() && fault.kind != FaultKind::RestartIsolatedSite;
+            fault.kind.changes_roster() || matches!(fault.kind, FaultKind::IsolateSite | FaultKind::OneWayPartition);
         let result = if is_status_trusted { result.await } else { self.disks.suspend_during(result).await };
         self.workload.recorder.append_entry(&Entry::Fault(Fault { start, end: Timestamp::now(), kind, peers }));
         result.map(drop)
@@ -225,6 +245,7 @@ impl<'a> Injector<'a> {
                 wan.heal_partitions();
                 result
             }
+            FaultKind::HomeOutage => unreachable!("`run_fault` injects it"),
             FaultKind::MoveHome => move_home(self.workload, &peer.spec.site, &mut rng).await,
             FaultKind::Drain => drain_temporarily(self.workload, peer, fault.duration).await,
             FaultKind::ReplaceServer => replace_server(self.workload, peer, &mut rng).await,

@@ -12,12 +12,15 @@ use serde_json::{Value, json};
 
 use super::workload::Workload;
 use crate::client::Method;
-use crate::deployment::{Endpoint, SLOW_LAPTOP_NAME};
+use crate::deployment::{ADMIN_LAPTOP_NAME, Endpoint, SLOW_LAPTOP_NAME};
 use crate::fleet::{ADMIN_MEMBER, Peer, PeerKind};
 use crate::homes::format_home_name;
 use crate::load::WriteKind;
 use crate::record::{Entry, Fault, ReadMode, ReadPart, Request, Timestamp};
 use crate::retry_until_ok;
+
+/// The first has an entry in the list, and the second gets its access through a group.
+pub(super) const LISTED_MEMBERS: [&str; 2] = ["user-0", "user-1"];
 
 /// A change may wait for every shard, so it outlasts the other faults of its round.
 pub(super) const CHANGE_TIMEOUT: Duration = Duration::from_secs(300);
@@ -44,7 +47,8 @@ pub(super) async fn remove_two_members(workload: &Workload, rng: &mut SmallRng) 
 /// Removes a random member, unless half of the laptops are removed already, and returns its peers.
 async fn remove_member<'a>(workload: &'a Workload, rng: &mut SmallRng) -> Result<Vec<&'a Endpoint>> {
     let laptops = workload.deployment.endpoints.iter().filter(|endpoint| endpoint.kind == PeerKind::Laptop);
-    let laptops = laptops.filter(|laptop| laptop.name != SLOW_LAPTOP_NAME);
+    let laptops = laptops.filter(|laptop| ![SLOW_LAPTOP_NAME, ADMIN_LAPTOP_NAME].contains(&laptop.name.as_str()));
+    let laptops = laptops.filter(|laptop| !(has_admin_laptop(workload) && LISTED_MEMBERS.contains(&&*laptop.member)));
     let (mut laptops, removed): (Vec<_>, Vec<_>) = laptops.partition(|laptop| workload.is_active(&laptop.name));
     let member = laptops.iter().map(|laptop| &laptop.member).choose(rng);
     let Some(member) = member.filter(|_| removed.len() < laptops.len()) else { return Ok(Vec::new()) };
@@ -58,6 +62,13 @@ pub(super) async fn replace_server(workload: &Workload, old_server: &Peer, rng: 
     if join_spares(workload, &[old_server], rng).await? {
         remove_servers(workload, &[old_server]).await?;
     }
+    Ok(())
+}
+
+/// Enrols `count` spares, at each site in turn, and removes no server.
+pub(super) async fn add_servers(workload: &Workload, count: usize, rng: &mut SmallRng) -> Result<()> {
+    let neighbors = Vec::from_iter(list_active_servers(workload)?.into_iter().cycle().take(count));
+    ensure!(join_spares(workload, &neighbors, rng).await?, "fewer than {count} spare servers are left");
     Ok(())
 }
 
@@ -135,6 +146,15 @@ pub(super) async fn drain_temporarily(workload: &Workload, server: &Peer, durati
     set_draining(workload, server, false).await
 }
 
+/// Creates the volume `name`, with the other fields of the request in the object `settings`.
+pub(super) async fn create_volume(workload: &Workload, name: &str, mut settings: Value) -> Result<()> {
+    settings["name"] = name.into();
+    let request = async |admin: &Endpoint| {
+        Ok(admin.client.build_call::<Value>(Method::POST, "/v1/volumes").with_json(&settings).await?)
+    };
+    retry_on_admins(workload, &[], request).await.map(drop)
+}
+
 /// Moves a random home to `site`.
 pub(super) async fn move_home(workload: &Workload, site: &str, rng: &mut SmallRng) -> Result<()> {
     let name = format_home_name(&workload.recorder.run_name, rng.random_range(0..workload.home_count));
@@ -160,6 +180,11 @@ async fn remove_peers(workload: &Workload, member: Option<String>, peers: Vec<St
     Ok(())
 }
 
+/// Returns whether the run changes access. Once a volume has a list, no server is an admin's peer.
+fn has_admin_laptop(workload: &Workload) -> bool {
+    workload.deployment.endpoints.iter().any(|endpoint| endpoint.name == ADMIN_LAPTOP_NAME)
+}
+
 /// Tries `attempt` on random peers of the admin, other than `excluded_peers`, until it succeeds.
 async fn retry_on_admins<T>(
     workload: &Workload,
@@ -169,6 +194,7 @@ async fn retry_on_admins<T>(
     retry_until_ok(CHANGE_TIMEOUT, async || {
         let admins = workload.list_active_endpoints().into_iter();
         let admins = admins.filter(|admin| admin.member == ADMIN_MEMBER && !excluded_peers.contains(&admin.name));
+        let admins = admins.filter(|admin| admin.kind == PeerKind::Laptop || !has_admin_laptop(workload));
         attempt(admins.choose(&mut rand::rng()).context("the admin has no other peer")?).await
     })
     .await

@@ -1,5 +1,6 @@
 //! The fault test: a recorded load under random faults, a final audit, and the check of the record.
 
+mod access;
 mod additional;
 mod audit;
 mod bit_flips;
@@ -7,6 +8,8 @@ mod command_line;
 mod directories;
 mod disks;
 mod events;
+mod home_outages;
+mod imports;
 mod injector;
 mod large_files;
 mod link_usage;
@@ -28,7 +31,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use additional::AdditionalWorkloads;
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use disks::DiskChecker;
 use events::Watchers;
 use futures::future::LocalBoxFuture;
@@ -40,10 +43,11 @@ use rand::rngs::SmallRng;
 use workload::Workload;
 
 use crate::check::Requirements;
+use crate::client::Method;
 use crate::deployment::{Deployment, DeploymentOptions};
 use crate::homes::create_homes;
 use crate::load::run_open_loop;
-use crate::record::{Entry, Timestamp};
+use crate::record::{Entry, Mechanism, Timestamp};
 use crate::wait::POLL_INTERVAL;
 use crate::{Fleet, Peer};
 
@@ -51,6 +55,10 @@ use crate::{Fleet, Peer};
 const DEFAULT_SETTINGS: [&str; 2] = ["chunk_size=4096", "repair_delay='15s'"];
 /// Enough for half an hour of faults.
 const SPARE_SERVER_COUNT: u16 = 96;
+/// The audit reads every version's record, and clients repeat their keys for minutes.
+const LONG_RECORD_LIFETIME: Duration = Duration::from_secs(24 * 3600);
+/// The product's minimum.
+const SHORT_RECORD_LIFETIME: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 enum WorkloadKind {
@@ -74,14 +82,21 @@ enum WorkloadKind {
     CommandLine,
     /// Directories that exchange their names, beside writes, leases, reads and pins below them.
     Swaps,
+    /// Bursts of concurrent writes through one peer, which commits them in batches.
+    Imports,
+    /// Calls of all peers in a volume, while members and a group gain and lose access to it.
+    Access,
+    /// Calls of all peers in a volume, while it is made read-only and writable again.
+    ReadOnly,
 }
 
 impl WorkloadKind {
     /// Returns the operations a second.
     fn get_rate(self) -> f64 {
         match self {
-            Self::Directories | Self::Pins => 6.0,
-            Self::Swaps => 15.0,
+            Self::Directories | Self::Pins | Self::ReadOnly => 6.0,
+            Self::Swaps | Self::Access => 15.0,
+            Self::Imports => 0.4,
             Self::SmallEdits => 4.0,
             // A tenth of these writes stays within half of an LTE uplink.
             Self::LargeFiles => 0.3,
@@ -124,6 +139,12 @@ pub struct FaultOptions {
     /// --inventory it must be the drive's setting.
     #[arg(long, value_parser = humantime::parse_duration)]
     retention: Option<Duration>,
+    /// Let servers collect superseded records after --retention, or after 30 s if that is longer.
+    #[arg(long, requires = "retention", conflicts_with_all = ["inventory", "procedures", "upgrade_from"])]
+    collect_records: bool,
+    /// Enrol this many more servers after a quarter of the load. The run fails unless replicas move to other servers.
+    #[arg(long, default_value_t = 0, conflicts_with_all = ["inventory", "procedures"])]
+    added_servers: usize,
     /// Make the final audit destroy the servers that accept inbound connections, instead of two random ones.
     #[arg(long, conflicts_with = "inventory")]
     destroy_relays: bool,
@@ -140,6 +161,29 @@ impl FaultOptions {
     pub fn get_seed(&self) -> u64 {
         self.deployment.seed
     }
+
+    /// Returns `None` if no record is collected during the run.
+    fn get_record_lifetime(&self) -> Option<Duration> {
+        self.retention.filter(|_| self.collect_records).map(|retention| retention.max(SHORT_RECORD_LIFETIME))
+    }
+
+    fn changes_access(&self) -> bool {
+        self.workloads.iter().any(|kind| matches!(kind, WorkloadKind::Access | WorkloadKind::ReadOnly))
+    }
+
+    fn validate_combination(&self) -> Result<()> {
+        // A paused peer must handle a retry within the lifetime of its key.
+        let max_duration = self.get_record_lifetime().map_or(Duration::MAX, |lifetime| lifetime / 3);
+        ensure!(
+            self.max_fault_duration <= max_duration,
+            "--collect-records needs --max-fault-duration {max_duration:?} or less"
+        );
+        ensure!(
+            !self.changes_access() || (self.retention.is_none() && self.procedures.is_empty()),
+            "the workloads access and read-only cannot be combined with --retention or --procedures"
+        );
+        Ok(())
+    }
 }
 
 /// Runs the fault test and prints the checker's report. Fails on any violation. `inspector` is the
@@ -155,11 +199,13 @@ pub async fn run_faults_within(
     inspector: Option<PathBuf>,
     run: impl AsyncFnOnce(Option<&Fleet>, Duration, LocalBoxFuture<'_, Result<()>>) -> Result<()>,
 ) -> Result<()> {
+    options.validate_combination()?;
     let mut deployment = options.deployment.clone();
     deployment.fleet.settings.splice(..0, DEFAULT_SETTINGS.map(String::from));
     deployment.fleet.settings.extend(options.retention.map(|retention| format!("retention={}", retention.as_secs())));
-    // The audit reads every version's record, and clients repeat their keys for minutes.
-    deployment.fleet.keeps_records = options.retention.is_some();
+    deployment.fleet.min_record_lifetime =
+        options.get_record_lifetime().or(options.retention.map(|_| LONG_RECORD_LIFETIME));
+    deployment.has_admin_laptop = options.changes_access();
     deployment.spare_count = SPARE_SERVER_COUNT;
     deployment.has_procedure_spares = !options.procedures.is_empty();
     deployment.first_binary.clone_from(&options.upgrade_from);
@@ -187,7 +233,7 @@ async fn test_deployment(
     inspector: Option<PathBuf>,
     deployment: Arc<Deployment>,
 ) -> Result<()> {
-    let workload = Arc::new(Workload::new(deployment, options.homes)?);
+    let workload = Arc::new(Workload::new(deployment, options.homes, options.get_record_lifetime())?);
     let (peers, run_name) = (workload.list_active_endpoints(), &workload.recorder.run_name);
     create_homes(&workload.deployment, &peers, run_name, options.homes).await?;
     let disks = DiskChecker::new(&workload, inspector);
@@ -216,16 +262,41 @@ async fn disturb_drive(
             })
             .await?;
     }
+    if options.added_servers > 0 {
+        injector.inject_until(Timestamp::now() + options.duration / 4).await?;
+        // A move is seen only for an object that an earlier check has seen.
+        disks.wait_for_clean_status().await?;
+        membership::add_servers(workload, options.added_servers, &mut operator.rng).await?;
+        injector.inject_until(end).await?;
+        disks.wait_for_moved_object().await;
+    }
     for &procedure in options.procedures.iter().cycle().take_while(|_| Timestamp::now() < end) {
         operator.run_procedure(procedure).await?;
     }
     injector.inject_until(end).await
 }
 
-async fn run_load_and_audit(options: &FaultOptions, workload: &Arc<Workload>, disks: &DiskChecker<'_>) -> Result<()> {
-    if let Some(retention) = options.retention {
-        workload.recorder.append_entry(&Entry::Retention(Duration::from_secs(retention.as_secs())));
+/// Records the settings that the checker's rules depend on.
+async fn record_settings(options: &FaultOptions, workload: &Workload, disks: &DiskChecker<'_>) -> Result<()> {
+    let mut entries = Vec::from_iter(options.retention.map(|it| Entry::Retention(Duration::from_secs(it.as_secs()))));
+    entries.extend(options.get_record_lifetime().map(Entry::RecordLifetime));
+    if options.homes > 0 {
+        let call = workload.deployment.endpoints[0].client.build_call::<serde_json::Value>(Method::GET, "/v1/settings");
+        let seconds = call.await?["repair_delay_seconds"].as_u64().context("the settings lack repair_delay_seconds")?;
+        entries.push(Entry::RepairDelay(Duration::from_secs(seconds)));
     }
+    let mechanisms = [
+        (Mechanism::Batches, options.workloads.contains(&WorkloadKind::Imports) && disks.reads_disks()),
+        (Mechanism::Rebalancing, options.added_servers > 0),
+        (Mechanism::RecordCollection, options.collect_records),
+    ];
+    entries.extend(mechanisms.into_iter().filter(|(_, is_tested)| *is_tested).map(|it| Entry::RequiredMechanism(it.0)));
+    entries.iter().for_each(|entry| workload.recorder.append_entry(entry));
+    Ok(())
+}
+
+async fn run_load_and_audit(options: &FaultOptions, workload: &Arc<Workload>, disks: &DiskChecker<'_>) -> Result<()> {
+    record_settings(options, workload, disks).await?;
     let additional = AdditionalWorkloads::prepare(workload.clone(), &options.workloads).await?;
     let watchers = Watchers::spawn(workload, options.watcher_stride.get());
     let fleet = workload.deployment.fleet.as_ref();

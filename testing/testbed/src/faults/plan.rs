@@ -50,15 +50,18 @@ pub(super) enum FaultKind {
     RestartIsolatedSite,
     /// A home moves to the target's site. Needs --homes.
     MoveHome,
+    /// A home's site loses its link until each peer has worked, before and after a restart of all of them. Needs --homes
+    /// and an emulated WAN.
+    HomeOutage,
 }
 
 impl FaultKind {
     pub fn needs_wan(self) -> bool {
-        matches!(self, Self::IsolateSite | Self::OneWayPartition | Self::RestartIsolatedSite)
+        matches!(self, Self::IsolateSite | Self::OneWayPartition | Self::RestartIsolatedSite | Self::HomeOutage)
     }
 
     pub fn needs_homes(self) -> bool {
-        matches!(self, Self::RestartIsolatedSite | Self::MoveHome)
+        matches!(self, Self::RestartIsolatedSite | Self::MoveHome | Self::HomeOutage)
     }
 
     pub fn affects_all_peers(self) -> bool {
@@ -70,7 +73,7 @@ impl FaultKind {
     }
 
     fn is_exclusive(self) -> bool {
-        self.affects_all_peers() || matches!(self, Self::RetireServers | Self::RestartIsolatedSite)
+        self.affects_all_peers() || matches!(self, Self::RetireServers | Self::RestartIsolatedSite | Self::HomeOutage)
     }
 
     fn loses_state(self) -> bool {

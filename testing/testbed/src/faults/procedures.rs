@@ -24,6 +24,9 @@ const MAX_CRASH_DELAY: Duration = Duration::from_secs(2);
 const PROBED_FILE_COUNT: usize = 256;
 /// Covers the detection of two crashes, and a handover after it.
 const FAILOVER_TIMEOUT: Duration = Duration::from_secs(60);
+/// The first starts of a new binary are killed after these times, which cover the upgrade of its storage.
+const INTERRUPTED_START_MILLISECONDS: [u64; 6] = [10, 25, 60, 150, 400, 1000];
+const MIXED_RELEASES_DURATION: Duration = Duration::from_secs(5);
 /// Outlasts garbage collection under a --retention of up to 30 s.
 const ABSENCE_DURATION: Duration = Duration::from_secs(180);
 
@@ -97,14 +100,37 @@ impl<'a> Operator<'a> {
     }
 
     /// Follows the changelog: all servers switch to the fleet's binary together, and then the laptops.
+    ///
+    /// A power failure comes when half of the servers have it, so that both releases run side by side. The first starts
+    /// of the new binary are killed too.
     pub async fn upgrade_peers(&self) -> Result<()> {
         eprintln!("{} Upgrade", Timestamp::now());
         let peers: Vec<_> = self.fleet.peers.iter().filter(|peer| peer.get_pid().is_ok()).collect();
-        let (servers, laptops): (Vec<_>, Vec<_>) = peers.iter().partition(|peer| peer.spec.kind == PeerKind::Server);
-        self.fleet.peers.iter().for_each(|peer| peer.set_binary(&self.fleet.binary));
+        let (servers, laptops): (Vec<&Peer>, Vec<&Peer>) =
+            peers.iter().partition(|peer| peer.spec.kind == PeerKind::Server);
         let start = Timestamp::now();
-        self.restart_peers("Stop", &servers, Peer::terminate).await?;
-        let result = self.restart_each(&laptops, Peer::terminate).await;
+        let interrupt_starts = |peer: &Peer| {
+            peer.kill()?;
+            peer.set_binary(&self.fleet.binary);
+            INTERRUPTED_START_MILLISECONDS.into_iter().try_for_each(|milliseconds| {
+                peer.start()?;
+                std::thread::sleep(Duration::from_millis(milliseconds));
+                peer.ensure_not_crashed().and(peer.kill())
+            })
+        };
+        let result = async {
+            block_in_place(|| {
+                servers.iter().try_for_each(|server| server.terminate())?;
+                servers.iter().step_by(2).try_for_each(|server| interrupt_starts(server))?;
+                servers.iter().try_for_each(|server| server.start())
+            })?;
+            tokio::time::sleep(MIXED_RELEASES_DURATION).await;
+            self.restart_peers("Kill", &servers, interrupt_starts).await?;
+            wait_until_reported_as_outdated(&servers, &laptops).await?;
+            self.restart_each(&laptops, interrupt_starts).await
+        };
+        let result = result.await;
+        self.fleet.peers.iter().for_each(|peer| peer.set_binary(&self.fleet.binary));
         self.record_fault("Upgrade", start, &peers);
         result
     }
@@ -324,6 +350,20 @@ impl<'a> Operator<'a> {
         result?;
         self.join_replacements(&[lost_server]).await
     }
+}
+
+/// Waits until some server's status asks for the upgrade of one of `laptops`.
+async fn wait_until_reported_as_outdated(servers: &[&Peer], laptops: &[&Peer]) -> Result<()> {
+    retry_until_ok(FAILOVER_TIMEOUT, async || {
+        let statuses = try_join_all(servers.iter().map(|server| server.client.get_status().into_future())).await?;
+        let mut problems = statuses.iter().filter_map(|status| status.extra["problems"].as_array()).flatten();
+        let names_laptop =
+            |problem: &Value| laptops.iter().any(|laptop| problem.to_string().contains(&laptop.spec.name));
+        let is_reported = problems.any(|problem| problem["code"] == "peers_outdated" && names_laptop(problem));
+        ensure!(is_reported || laptops.is_empty(), "no server reports a laptop as peers_outdated");
+        Ok(())
+    })
+    .await
 }
 
 fn list_names(peers: &[&Peer]) -> Vec<String> {

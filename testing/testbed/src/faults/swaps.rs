@@ -14,7 +14,7 @@ use tokio::task::JoinSet;
 
 use super::directories::{AUDIT_CONCURRENCY, send_until_answered};
 use super::pins;
-use super::workload::{CLIENT_TIMEOUT, LEASE_TTL, Workload};
+use super::workload::{LEASE_TTL, Workload};
 use crate::content::Content;
 use crate::deployment::Endpoint;
 use crate::load::{KnownFile, Recorder, WriteKind, sample_weighted};
@@ -63,10 +63,9 @@ pub(super) struct SwapWorkload {
 }
 
 impl SwapWorkload {
-    pub fn new(workload: Arc<Workload>) -> Result<Self> {
-        let recorder = Recorder::create_in(&workload.deployment.output_directory.join("swaps"), CLIENT_TIMEOUT)?;
+    pub fn new(workload: Arc<Workload>, recorder: Recorder) -> Self {
         recorder.append_entry(&Entry::SwapWorkload);
-        Ok(Self { workload, recorder, move_state: Ok(()).into() })
+        Self { workload, recorder, move_state: Ok(()).into() }
     }
 
     pub async fn run_operation(self: &Arc<Self>, rng: &mut SmallRng) {

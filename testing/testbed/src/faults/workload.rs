@@ -77,6 +77,8 @@ pub(super) struct Workload {
     pub hosts: Mutex<HashMap<String, String>>,
     /// The directories are divided among these homes and the run's own directory.
     pub home_count: usize,
+    /// `None` if no idempotency key expires during the run.
+    record_lifetime: Option<Duration>,
     start: Timestamp,
 }
 
@@ -86,14 +88,14 @@ fn sample_delay(rng: &mut SmallRng) -> Duration {
 }
 
 impl Workload {
-    pub fn new(deployment: Arc<Deployment>, home_count: usize) -> Result<Self> {
+    pub fn new(deployment: Arc<Deployment>, home_count: usize, record_lifetime: Option<Duration>) -> Result<Self> {
         let recorder = Recorder::open(&deployment.output_directory, CLIENT_TIMEOUT)?;
         let peers = deployment.fleet.iter().flat_map(|fleet| &fleet.peers);
         let spares = peers.clone().filter(|peer| !peer.data_directory.exists()).map(|peer| peer.spec.name.clone());
         let inactive_peers = Mutex::new(spares.chain([SLOW_LAPTOP_NAME.to_owned()]).collect());
         let hosts =
             Mutex::new(peers.filter_map(|peer| Some((peer.spec.name.clone(), peer.spec.host.clone()?))).collect());
-        Ok(Self { deployment, recorder, inactive_peers, hosts, home_count, start: Timestamp::now() })
+        Ok(Self { deployment, recorder, inactive_peers, hosts, home_count, record_lifetime, start: Timestamp::now() })
     }
 
     pub fn get_host(&self, peer_name: &str) -> String {
@@ -130,10 +132,19 @@ impl Workload {
     }
 
     fn format_path(&self, generation: u64, rank: usize) -> String {
-        let (run_name, directory) = (&self.recorder.run_name, rank % DIRECTORIES_PER_GENERATION);
-        let home = Some(directory % (self.home_count + 1)).filter(|&index| index < self.home_count);
-        let top_name = home.map_or(run_name.clone(), |index| format_home_name(run_name, index));
+        let directory = rank % DIRECTORIES_PER_GENERATION;
+        let top_name = self.format_top_name(directory % (self.home_count + 1));
         format!("{top_name}/generation-{generation}/directory-{directory}/file-{rank}")
+    }
+
+    /// Returns the name of the home `index`, or else that of the run's own directory.
+    fn format_top_name(&self, index: usize) -> String {
+        let run_name = &self.recorder.run_name;
+        if index < self.home_count { format_home_name(run_name, index) } else { run_name.clone() }
+    }
+
+    pub fn sample_top_name(&self, rng: &mut SmallRng) -> String {
+        self.format_top_name(rng.random_range(0..=self.home_count))
     }
 
     /// Generates `count` current files of one volume, since no move or file set crosses its boundary.
@@ -218,11 +229,13 @@ impl Workload {
         writer: &Endpoint,
         write: Write,
     ) -> Reply {
-        let request = Request::Write(write);
+        let (request, start) = (Request::Write(write), Timestamp::now());
         let mut reply = self.send_first_attempt(recorder, rng, writer, request.clone()).await;
         if reply.is_indeterminate() {
-            let deadline = Timestamp::now() + SETTLE_TIMEOUT;
-            while !(reply.is_success() || reply.is_conflict() || reply.get_code() == "forbidden")
+            // A retry that a peer handles after the end of its key's lifetime is a new write.
+            let deadline =
+                self.record_lifetime.map_or(Timestamp::now() + SETTLE_TIMEOUT, |lifetime| start + lifetime / 2);
+            while !(reply.is_success() || reply.is_conflict() || matches!(reply, Reply::Problem { status: 403, .. }))
                 && Timestamp::now() < deadline
             {
                 sleep(sample_delay(rng)).await;

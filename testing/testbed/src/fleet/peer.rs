@@ -92,13 +92,12 @@ impl Peer {
     }
 
     fn spawn_process(&self) -> Result<Child> {
-        const LIFETIME_SETTING: &str = "min_record_lifetime = \"1d\"\n";
         let config_path = self.data_directory.join("config.toml");
-        if self.spec.keeps_records
+        if let Some(lifetime) = self.spec.min_record_lifetime
             && let Ok(config) = std::fs::read_to_string(&config_path)
-            && !config.contains(LIFETIME_SETTING)
+            && !config.contains("min_record_lifetime = ")
         {
-            std::fs::write(config_path, LIFETIME_SETTING.to_owned() + &config)?;
+            std::fs::write(config_path, format!("min_record_lifetime = \"{}s\"\n{config}", lifetime.as_secs()))?;
         }
         let log = File::options().create(true).append(true).open(&self.log_path)?;
         let mut command = self.spawner.build_command();

@@ -1,5 +1,7 @@
 //! The fleet file that `meshdrive cluster init` reads.
 
+use std::time::Duration;
+
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 
@@ -45,9 +47,9 @@ pub struct PeerSpec {
     pub download_limit: Option<u64>,
     /// Bytes of evictable chunks.
     pub cache_quota: Option<u64>,
-    /// Whether the peer keeps superseded records for a day, whatever the retention period is.
+    /// The value in the peer's `config.toml`.
     #[serde(skip)]
-    pub keeps_records: bool,
+    pub min_record_lifetime: Option<Duration>,
 }
 
 /// One `[[site]]` table.
@@ -113,7 +115,7 @@ impl FleetSpec {
                 upload_limit: None,
                 download_limit: None,
                 cache_quota: None,
-                keeps_records: false,
+                min_record_lifetime: None,
             }
         });
         Self { name: "testbed".to_owned(), chunk_size: None, extra: toml::Table::new(), peers: peers.collect(), sites }

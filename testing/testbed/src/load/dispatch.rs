@@ -2,10 +2,14 @@
 
 use std::time::Duration;
 
+use serde_json::{Value, json};
+
 use super::webdav;
 use crate::client::{Call, Client, ClientError, Consistency, FileContent, Method, Version};
 use crate::content::{CELL_BYTES, Content};
-use crate::record::{Change, ConflictCopy, ReadMode, ReadPart, Reply, Request, Write, WritePart};
+use crate::record::{
+    AccessChange, AccessLevel, Change, ConflictCopy, ReadMode, ReadPart, Reply, Request, Write, WritePart,
+};
 
 /// Generating or verifying more bytes than this would delay the other tasks of a runtime thread.
 const MAX_INLINE_BYTES: u64 = 256 * 1024;
@@ -59,9 +63,34 @@ pub(super) async fn send_request(client: &Client, request: &Request, run_name: &
         }
         Request::Lock { path, client_id } => webdav::lock_file(client, path, *client_id).await,
         Request::Unlock { path, lock_token } => webdav::unlock_file(client, path, lock_token).await,
+        Request::SetAccess { id, volume, change, level, .. } => {
+            let call =
+                build_access_change(client, volume, change, *level).with_idempotency_key(format!("{run_name}-{id}"));
+            call.with_timeout(timeout).await.map(|_| Reply::Done)
+        }
         Request::ReceiveEvent => unreachable!("events are pushed by the peer"),
     };
     result.unwrap_or_else(Reply::from)
+}
+
+fn build_access_change(client: &Client, volume: &str, change: &AccessChange, level: AccessLevel) -> Call<Value> {
+    match change {
+        AccessChange::Entry { principal } => {
+            let route = format!("/v1/volumes/{volume}/access/{principal}");
+            match level {
+                AccessLevel::None => client.build_call(Method::DELETE, &route),
+                _ => client.build_call(Method::PUT, &route).with_json(&json!({"level": level})),
+            }
+        }
+        AccessChange::GroupMember { group, member, is_member } => {
+            let method = if *is_member { Method::PUT } else { Method::DELETE };
+            client.build_call(method, &format!("/v1/groups/{group}/members/{member}"))
+        }
+        AccessChange::ReadOnly => {
+            let call = client.build_call(Method::PATCH, &format!("/v1/volumes/{volume}"));
+            call.with_json(&json!({"read_only": level < AccessLevel::Write}))
+        }
+    }
 }
 
 async fn send_write(

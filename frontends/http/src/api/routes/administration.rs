@@ -206,6 +206,20 @@ pub async fn cancel_drain(
     Ok(Json(EmptyReply {}))
 }
 
+/// Remove a peer's mass changes from the status and the metrics (admin only)
+#[utoipa::path(
+    delete, path = "/v1/peers/{name}/mass-changes", tag = "membership", params(("name" = String, Path)),
+    responses((status = OK, description = "Every live server has forgotten them", body = EmptyReply))
+)]
+pub async fn dismiss_mass_changes(
+    State(backend): State<Backend>,
+    Name(peer): Name,
+    Parsed(timeout): Parsed<std::time::Duration>,
+) -> ApiResult<Json<EmptyReply>> {
+    backend.administration.dismiss_mass_changes(&peer, timeout).await?;
+    Ok(Json(EmptyReply {}))
+}
+
 /// Issue a ticket with which new peers join (admin only)
 #[utoipa::path(
     post, path = "/v1/invitations", tag = "membership", request_body = InvitationRequest, params(KeyHeader),

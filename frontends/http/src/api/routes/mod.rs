@@ -1,5 +1,6 @@
 //! The route table. The router and the OpenAPI document are both built from it.
 
+mod access;
 mod administration;
 mod conflicts;
 mod directories;
@@ -69,6 +70,7 @@ pub(crate) fn list_routes() -> Vec<UtoipaMethodRouter<Backend>> {
         routes!(pins::list_site_pins),
         routes!(pins::add_site_pin, pins::remove_site_pin),
         routes!(syncs::list_syncs, syncs::report_sync),
+        routes!(syncs::report_mount),
         routes!(events::subscribe_events),
         routes!(administration::get_status),
         routes!(administration::check_network),
@@ -82,10 +84,16 @@ pub(crate) fn list_routes() -> Vec<UtoipaMethodRouter<Backend>> {
         routes!(administration::set_role),
         routes!(administration::list_peers),
         routes!(administration::start_drain, administration::cancel_drain),
+        routes!(administration::dismiss_mass_changes),
         routes!(administration::remove_access),
         routes!(settings::get_settings, settings::change_settings),
         routes!(volumes::list_volumes, volumes::create_volume),
         routes!(volumes::change_volume, volumes::delete_volume),
+        routes!(access::grant_access, access::revoke_access),
+        routes!(access::rotate_volume_key),
+        routes!(access::list_groups),
+        routes!(access::add_group_member, access::remove_group_member),
+        routes!(access::set_member_expiry),
         routes!(settings::list_tickets),
         routes!(settings::revoke_ticket),
         routes!(settings::list_audit_events),

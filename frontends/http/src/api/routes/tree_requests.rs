@@ -17,7 +17,7 @@ use serde_json::Value;
 
 use crate::api::Backend;
 
-/// Every server keeps each note. A longer report is stored without its list of changes.
+/// Every server keeps each note. A longer report is stored without its lists.
 const MAX_REPORT_BYTES: usize = 16 << 10;
 const FINGERPRINTS_PER_NOTE: usize = 1000;
 const MAX_CONCURRENT_NOTES: usize = 16;
@@ -25,10 +25,11 @@ const START_NOTE: u64 = 1;
 const REPORT_NOTE: u64 = 2;
 
 /// What a request does to its tree.
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum TreeOperation {
     Restore { at: Option<i64> },
     Delete,
+    RestoreMember { member: String, since_ns: i64 },
 }
 
 /// Stored as JSON.
@@ -79,9 +80,9 @@ impl<'a> TreeRequest<'a> {
         backend: &'a Backend,
         path: &'a DrivePath,
         options: &'a WriteOptions,
-        operation: TreeOperation,
+        operation: &TreeOperation,
     ) -> DriveResult<Self> {
-        let note = Note { operation, call_id: rand::random(), root: None, report: None, plan: None };
+        let note = Note { operation: operation.clone(), call_id: rand::random(), root: None, report: None, plan: None };
         let mut request = Self { backend, path, options, note, is_retry: false };
         let Some(key) = &options.idempotency_key else { return Ok(request) };
         let Some(text) = backend.administration.read_request_note(path, options).await? else {
@@ -89,9 +90,9 @@ impl<'a> TreeRequest<'a> {
             return Ok(request);
         };
         match serde_json::from_str::<Note>(&text) {
-            Ok(note) if note.operation == operation => Ok(Self { note, is_retry: true, ..request }),
+            Ok(note) if note.operation == *operation => Ok(Self { note, is_retry: true, ..request }),
             _ => Err(DriveError::InvalidRequest(format!(
-                "idempotency key {key:?} was used with another method or time than this request for {:?}",
+                "idempotency key {key:?} was used with another method, member or time than this request for {:?}",
                 path.as_str()
             ))),
         }
@@ -198,7 +199,11 @@ impl<'a> TreeRequest<'a> {
             return Ok(true);
         }
         let mut fingerprints = plan.list_fingerprints();
-        fingerprints.extend(plan.read_absence_fingerprints(&*self.backend.drive, self.options.timeout).await?);
+        // The histories show a restore of one member's changes each later deletion.
+        let has_absences = !matches!(self.note.operation, TreeOperation::RestoreMember { .. });
+        if has_absences {
+            fingerprints.extend(plan.read_absence_fingerprints(&*self.backend.drive, self.options.timeout).await?);
+        }
         let pages = Vec::from_iter(fingerprints.chunks(FINGERPRINTS_PER_NOTE).map(|page| page.join(" ")));
         let (request, pages) = (&*self, &pages);
         let add_page = |index: usize| async move {
@@ -208,7 +213,7 @@ impl<'a> TreeRequest<'a> {
         stream::iter(1..pages.len()).map(add_page).buffer_unordered(MAX_CONCURRENT_NOTES).try_collect::<()>().await?;
         let first_page = pages.first().cloned().unwrap_or_default();
         let change_counts = ACTIONS.map(|action| plan.count_changes(action, None));
-        self.note.plan = Some(StoredPlan { first_page, page_count: pages.len(), has_absences: true, change_counts });
+        self.note.plan = Some(StoredPlan { first_page, page_count: pages.len(), has_absences, change_counts });
         self.add_note(START_NOTE).await?;
         let text = self.backend.administration.read_request_note(self.path, self.options).await?;
         let stored = text.map(|text| serde_json::from_str::<Note>(&text));
@@ -219,6 +224,9 @@ impl<'a> TreeRequest<'a> {
     pub async fn record_report(mut self, mut report: Value) -> DriveResult<()> {
         if report.to_string().len() > MAX_REPORT_BYTES {
             report["changes"] = Value::Array(Vec::new());
+        }
+        if report.to_string().len() > MAX_REPORT_BYTES {
+            report["kept"] = Value::Array(Vec::new());
         }
         (self.note.report, self.note.plan) = (Some(report), None);
         self.add_note(REPORT_NOTE).await.or(Err(DriveError::OutcomeUnknown))

@@ -8,8 +8,8 @@ use futures::StreamExt;
 use futures::future::{OptionFuture, join};
 use jiff::Timestamp;
 use meshdrive_client::trees::{
-    Baseline, TreeAction, TreeChange, TreeMarks, TreePlan, find_deletion_start, plan_deletion, plan_rest_of_undeletion,
-    plan_restore, plan_undeletion,
+    Baseline, KeptEntry, TreeAction, TreeChange, TreeMarks, TreePlan, find_deletion_start, plan_deletion,
+    plan_member_restore, plan_rest_of_undeletion, plan_restore, plan_undeletion, report_unreadable_volumes,
 };
 use meshdrive_client::wire::{MarkReply, ProblemDetails};
 use meshdrive_core::interface::{Drive, DriveError, DriveResult, ReadOptions, WriteOptions};
@@ -21,7 +21,7 @@ use utoipa::{IntoParams, ToSchema};
 use super::tree_requests::{TreeOperation, TreeRequest};
 use crate::api::Backend;
 use crate::api::error::ApiResult;
-use crate::api::extract::{EntryPath, Parameters, Parsed};
+use crate::api::extract::{EntryPath, Parameters, Parsed, parse_time};
 
 /// The most items of each list in a reply.
 pub(super) const MAX_ITEM_COUNT: usize = 1000;
@@ -37,6 +37,15 @@ pub struct DryRunQuery {
     store_plan: Option<bool>,
 }
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct MemberQuery {
+    /// Undoes only the changes of this member. It needs `since`, and excludes `at`.
+    member: Option<String>,
+    /// With `member`: the RFC 3339 time of the earliest change to undo.
+    since: Option<String>,
+}
+
 /// When the deletion of a file or tree began.
 #[derive(Serialize, ToSchema)]
 pub struct DeletionStart {
@@ -47,7 +56,7 @@ pub struct DeletionStart {
 /// The outcome of a restore or deletion of a tree.
 #[derive(Default, Serialize, ToSchema)]
 pub struct TreeReport {
-    /// Restored files and directories.
+    /// Restored files and directories, and moves of directories.
     restored_count: u64,
     /// Deleted files and directories.
     deleted_count: u64,
@@ -65,6 +74,10 @@ pub struct TreeReport {
     changes: Vec<TreeChange>,
     /// The first 1000 failures.
     failures: Vec<TreeFailure>,
+    /// The entries that do not become as they were: volumes that this peer cannot read, and with `member` later saves of others.
+    kept_count: usize,
+    /// The first 1000 of those.
+    kept: Vec<KeptEntry>,
 }
 
 /// A change that failed.
@@ -109,20 +122,29 @@ pub async fn mark_directory(
 
 /// Make a file or tree as it was, by new versions
 ///
-/// It deletes what was created since. Without `at`, it undoes the deletion of the path.
+/// It deletes what was created since. With `member` it undoes only that member's changes, and with neither that nor `at`
+/// the deletion of the path.
 #[utoipa::path(
     post, path = "/v1/trees/{path}", tag = "directories",
-    params(("path" = String, Path), ("at" = Option<String>, Query, nullable = false), DryRunQuery),
+    params(("path" = String, Path), ("at" = Option<String>, Query, nullable = false), MemberQuery, DryRunQuery),
     responses((status = OK, description = "What was changed, and what failed", body = TreeReport))
 )]
 pub async fn restore_tree(
     State(backend): State<Backend>,
     Parsed(path): Parsed<DrivePath>,
     Parameters(query): Parameters<DryRunQuery>,
+    Parameters(MemberQuery { member, since }): Parameters<MemberQuery>,
     Parsed(ReadOptions { at, .. }): Parsed<ReadOptions>,
     Parsed(options): Parsed<WriteOptions>,
 ) -> ApiResult<Json<Value>> {
-    change_tree(&backend, &path, TreeOperation::Restore { at }, query, options).await
+    let operation = match (member, since, at) {
+        (None, None, at) => TreeOperation::Restore { at },
+        (Some(member), Some(since), None) => {
+            TreeOperation::RestoreMember { member, since_ns: parse_time("since", &since)? }
+        }
+        _ => return Err(DriveError::InvalidRequest("member and since need each other, and exclude at".into()).into()),
+    };
+    change_tree(&backend, &path, &operation, query, options).await
 }
 
 /// Delete a directory with everything in it
@@ -136,14 +158,14 @@ pub async fn delete_tree(
     Parameters(query): Parameters<DryRunQuery>,
     Parsed(options): Parsed<WriteOptions>,
 ) -> ApiResult<Json<Value>> {
-    change_tree(&backend, &path, TreeOperation::Delete, query, options).await
+    change_tree(&backend, &path, &TreeOperation::Delete, query, options).await
 }
 
 /// Returns a [`TreeReport`].
 async fn change_tree(
     backend: &Backend,
     path: &DrivePath,
-    operation: TreeOperation,
+    operation: &TreeOperation,
     query: DryRunQuery,
     mut options: WriteOptions,
 ) -> ApiResult<Json<Value>> {
@@ -155,7 +177,7 @@ async fn change_tree(
     options.idempotency_key.take_if(|_| is_dry_run && !stores_plan);
     let (request, plan, [earlier_restored_count, earlier_deleted_count]) = loop {
         // The marks wait for no other read, because a save that precedes them counts as part of the tree.
-        let marking = (!is_dry_run || stores_plan)
+        let marking = ((!is_dry_run || stores_plan) && !matches!(operation, TreeOperation::RestoreMember { .. }))
             .then(|| TreeMarks::create(&*backend.drive, std::slice::from_ref(path), options.timeout));
         let (marks, request) =
             join(OptionFuture::from(marking), TreeRequest::open(backend, path, &options, operation)).await;
@@ -167,7 +189,9 @@ async fn change_tree(
             true => request.read_baseline().await?,
             false => marks.transpose()?.map_or(Baseline::Listing, Baseline::Marks),
         };
-        let plan = plan_call(&*backend.drive, &request, path, operation, &baseline, options.timeout).await?;
+        let plan = plan_call(&*backend.drive, &request, path, operation, &baseline, options.timeout).await;
+        let plan =
+            report_unreadable_volumes(&*backend.drive, &*backend.administration, path, plan, options.timeout).await?;
         let earlier_counts = request.count_earlier_changes(&plan, &baseline);
         if request.record_start(&plan).await? {
             break (request, plan, earlier_counts);
@@ -187,11 +211,15 @@ async fn plan_call(
     drive: &dyn Drive,
     request: &TreeRequest<'_>,
     path: &DrivePath,
-    operation: TreeOperation,
+    operation: &TreeOperation,
     baseline: &Baseline,
     timeout: Duration,
 ) -> DriveResult<TreePlan> {
-    let plan = match operation {
+    let plan = match *operation {
+        // It finds directories by their IDs, and may itself move the root.
+        TreeOperation::RestoreMember { ref member, since_ns } => {
+            return plan_member_restore(drive, path, (member, since_ns), baseline, timeout).await;
+        }
         TreeOperation::Restore { at: Some(time_ns) } => plan_restore(drive, path, time_ns, baseline, timeout).await,
         TreeOperation::Restore { at: None } => match request.get_first_root() {
             Some(first_root) => plan_rest_of_undeletion(drive, path, first_root, baseline, timeout).await,
@@ -201,7 +229,7 @@ async fn plan_call(
     };
     let mut plan = match plan {
         // An earlier call has deleted the tree, but did not store its report.
-        Err(DriveError::NotFound { .. }) if request.is_retry && operation == TreeOperation::Delete => {
+        Err(DriveError::NotFound { .. }) if request.is_retry && *operation == TreeOperation::Delete => {
             TreePlan::default()
         }
         plan => plan?,
@@ -228,11 +256,13 @@ async fn run_plan(drive: &dyn Drive, request: &TreeRequest<'_>, plan: &TreePlan,
         futures::stream::iter(step.get_changes().to_vec().into_iter().map(move |change| (change, error.clone())))
     });
     let mut results = results.flatten().boxed();
-    let mut report = TreeReport { unchanged_count: plan.unchanged_count, ..TreeReport::default() };
+    let (kept_count, kept) =
+        (plan.kept_entries.len(), plan.kept_entries.iter().take(MAX_ITEM_COUNT).cloned().collect());
+    let mut report = TreeReport { unchanged_count: plan.unchanged_count, kept_count, kept, ..TreeReport::default() };
     while let Some((change, error)) = results.next().await {
         match (&error, change.action) {
             (Some(_), _) => report.failed_count += 1,
-            (None, TreeAction::Restore) => report.restored_count += 1,
+            (None, TreeAction::Restore | TreeAction::Move) => report.restored_count += 1,
             (None, TreeAction::Delete) => report.deleted_count += 1,
         }
         report.unknown_count += u64::from(error == Some(DriveError::OutcomeUnknown));

@@ -15,7 +15,7 @@ use crate::api::routes::administration::KeyHeader;
 /// List the volumes
 #[utoipa::path(
     get, path = "/v1/volumes", tag = "membership",
-    responses((status = OK, description = "The volumes that are not deleted", body = VolumeList))
+    responses((status = OK, description = "The volumes that the member can read, or all for an admin", body = VolumeList))
 )]
 pub async fn list_volumes(State(backend): State<Backend>) -> ApiResult<Json<VolumeList>> {
     Ok(Json(VolumeList { volumes: backend.administration.list_volumes().await? }))
@@ -36,11 +36,11 @@ pub async fn create_volume(
     Ok(Json(backend.administration.create_volume(request, timeout).await?))
 }
 
-/// Move the home of a volume to another site (admin only)
+/// Change the settings of a volume (admin only)
 #[utoipa::path(
     patch, path = "/v1/volumes/{name}", tag = "membership", request_body = VolumeSettings,
     params(("name" = String, Path, description = "The volume"), KeyHeader),
-    responses((status = OK, description = "The move has begun, and finishes by itself", body = VolumeInfo))
+    responses((status = OK, description = "The settings are in effect; the move of a home has begun, and finishes by itself", body = VolumeInfo))
 )]
 pub async fn change_volume(
     State(backend): State<Backend>,

@@ -199,6 +199,7 @@ pub async fn write_file_set(
             symlink: part.attributes.symlink.or(defaults.symlink),
             base: part.attributes.base.or(defaults.base),
             conflict: part.attributes.conflict.or(defaults.conflict.clone()),
+            extended_attributes: part.attributes.extended_attributes.or(defaults.extended_attributes.clone()),
             ..Attributes::default()
         };
         FileSetPart { attributes, ..part }

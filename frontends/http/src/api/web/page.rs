@@ -18,6 +18,7 @@ macro_rules! include_modules {
 }
 
 const MODULES: &[(&str, &str)] = include_modules![
+    "access",
     "api",
     "bases",
     "batches",
@@ -32,8 +33,10 @@ const MODULES: &[(&str, &str)] = include_modules![
     "health",
     "history",
     "identity",
+    "invitations",
     "listings",
     "main",
+    "mass-changes",
     "members",
     "messages",
     "offline",

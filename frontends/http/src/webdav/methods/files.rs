@@ -8,11 +8,12 @@ use meshdrive_core::path::DrivePath;
 
 use crate::api::{Delivery, respond_with_content, respond_with_headers};
 use crate::webdav::WebDav;
-use crate::webdav::conditions::{Resource, read_newest_or_pinned};
+use crate::webdav::conditions::read_newest_or_pinned;
 use crate::webdav::errors::{DavError, DavResult};
 use crate::webdav::properties::format_http_date;
 use crate::webdav::rclone::{Deletion, check_spelling};
 use crate::webdav::request::{DavRequest, Depth};
+use crate::webdav::resource::Resource;
 use crate::webdav::xml::read_text;
 
 /// ownCloud's extension. Without it, rclone compares files only by their sizes.

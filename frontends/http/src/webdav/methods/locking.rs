@@ -8,11 +8,11 @@ use axum::response::{IntoResponse, Response};
 use meshdrive_core::interface::{Body, DriveError, DriveResult, FileKind, WriteOptions};
 
 use crate::webdav::WebDav;
-use crate::webdav::conditions::Resource;
 use crate::webdav::errors::{DavError, DavResult};
 use crate::webdav::locks::{Lock, LockScope};
 use crate::webdav::properties::format_lock;
 use crate::webdav::request::DavRequest;
+use crate::webdav::resource::Resource;
 use crate::webdav::xml::{DECLARATION, build_xml_response, find_child, parse_document, read_text, serialize_element};
 
 /// A program that crashes blocks its file for at most this long. Clients refresh their locks.

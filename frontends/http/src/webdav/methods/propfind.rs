@@ -14,11 +14,12 @@ use meshdrive_core::interface::{
 use meshdrive_core::path::DrivePath;
 
 use crate::webdav::WebDav;
-use crate::webdav::conditions::{Resource, read_newest_or_pinned};
+use crate::webdav::conditions::read_newest_or_pinned;
 use crate::webdav::errors::DavResult;
 use crate::webdav::properties::{Properties, format_lease, format_response, insert_live_property};
 use crate::webdav::rclone::check_spelling;
 use crate::webdav::request::{DavRequest, Depth};
+use crate::webdav::resource::Resource;
 use crate::webdav::xml::{
     DAV, DECLARATION, ElementName, MULTISTATUS_END, MULTISTATUS_START, build_xml_response, find_child, parse_document,
     read_text,

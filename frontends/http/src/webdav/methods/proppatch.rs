@@ -7,10 +7,10 @@ use meshdrive_core::interface::{Attributes, Body, DriveError, DriveResult, Write
 use roxmltree::Node;
 
 use crate::webdav::WebDav;
-use crate::webdav::conditions::Resource;
 use crate::webdav::errors::DavResult;
 use crate::webdav::properties::format_response;
 use crate::webdav::request::DavRequest;
+use crate::webdav::resource::Resource;
 use crate::webdav::xml::{
     DAV, DECLARATION, ElementName, MAX_XML_BYTES, MULTISTATUS_END, MULTISTATUS_START, build_xml_response, find_child,
     parse_document, read_text, serialize_element,

@@ -16,12 +16,12 @@ use meshdrive_core::path::DrivePath;
 use parking_lot::Mutex;
 
 use crate::webdav::WebDav;
-use crate::webdav::conditions::Resource;
 use crate::webdav::errors::DavResult;
 use crate::webdav::errors::member_errors::MemberErrors;
 use crate::webdav::methods::trees::{MAX_CONCURRENT_WRITES, TreeListing};
 use crate::webdav::properties::Properties;
 use crate::webdav::request::DavRequest;
+use crate::webdav::resource::Resource;
 use crate::webdav::saving::{record_last_save, record_own_save};
 
 impl WebDav {

@@ -9,9 +9,9 @@ use meshdrive_core::interface::{Consistency, MoveTracing, PageRequest, ReadOptio
 use meshdrive_core::path::DrivePath;
 
 use crate::webdav::WebDav;
-use crate::webdav::conditions::Resource;
 use crate::webdav::errors::DavResult;
 use crate::webdav::request::DavRequest;
+use crate::webdav::resource::Resource;
 
 impl WebDav {
     /// Moves the file `source` and the other parts of its shapefile in one transaction. Returns false, with no change,

@@ -10,10 +10,10 @@ use meshdrive_core::interface::{
 use meshdrive_core::path::DrivePath;
 
 use crate::webdav::WebDav;
-use crate::webdav::conditions::Resource;
 use crate::webdav::errors::{DavError, DavResult};
 use crate::webdav::methods::trees::TreeListing;
 use crate::webdav::request::DavRequest;
+use crate::webdav::resource::Resource;
 use crate::webdav::saving::record_last_save;
 
 /// The checked operands of a `COPY` or `MOVE`.

@@ -13,10 +13,10 @@ use meshdrive_core::interface::{
 use meshdrive_core::path::DrivePath;
 
 use crate::webdav::WebDav;
-use crate::webdav::conditions::Resource;
 use crate::webdav::errors::DavResult;
 use crate::webdav::errors::member_errors::MemberErrors;
 use crate::webdav::request::DavRequest;
+use crate::webdav::resource::Resource;
 
 /// Each write takes two round trips, so several run at once.
 pub(super) const MAX_CONCURRENT_WRITES: usize = 16;

@@ -9,10 +9,10 @@ use meshdrive_core::interface::{
 use meshdrive_core::path::DrivePath;
 
 use crate::webdav::WebDav;
-use crate::webdav::conditions::Resource;
 use crate::webdav::errors::DavResult;
 use crate::webdav::errors::member_errors::MemberErrors;
 use crate::webdav::request::DavRequest;
+use crate::webdav::resource::Resource;
 
 impl WebDav {
     /// Returns false for the directory of a volume itself, whose move the drive refuses.

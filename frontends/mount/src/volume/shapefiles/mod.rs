@@ -99,6 +99,10 @@ impl Shapefiles {
         slots
     }
 
+    pub fn has_edits(&self) -> bool {
+        !self.lock_slots().is_empty()
+    }
+
     fn has_slot(&self, slot_key: &str) -> bool {
         self.lock_slots().contains_key(slot_key)
     }
@@ -172,7 +176,7 @@ impl Volume {
     async fn join_edit(&self, thread_id: u32, caller: Caller, name: &PartName) -> MountResult<Option<EditGuard>> {
         // A part that was opened before its `.shp` existed stays an ordinary file until it is closed.
         let linked_inode = self.inodes.lock().find_inode(&name.create_path(name.index));
-        if let Some(inode) = linked_inode
+        if let Some(inode) = linked_inode.filter(|inode| !inode.is_edited_part())
             && inode.has_active_writer().await
         {
             return Ok(None);
@@ -272,10 +276,46 @@ impl Volume {
         Ok(inode)
     }
 
+    /// Makes `inode` the part with `index`, and returns true, if it has the content of `base` and no writer. A gateway's
+    /// `open` cannot move to another inode at once, and no other user reads this one.
+    async fn adopt_part(
+        &self,
+        edit: &mut ShapefileEdit,
+        index: usize,
+        inode: &Arc<Inode>,
+        base: &VersionInfo,
+    ) -> MountResult<bool> {
+        if !self.is_gateway() {
+            return Ok(false);
+        }
+        let mut writer_slot = inode.writer.write().await;
+        let has_base = inode.get_saved_version().is_some_and(|saved| saved.etag == base.etag);
+        if writer_slot.is_some() || !has_base || !inode.state.lock().is_at_path() {
+            return Ok(false);
+        }
+        *writer_slot = Some(Box::new(Writer { handle_count: 1, ..Writer::new(self.create_draft(base.size)?) }));
+        inode.state.lock().shapefile_key = Some(edit.slot_key.clone());
+        edit.parts.insert(index, Some(Arc::clone(inode)));
+        Ok(true)
+    }
+
+    /// Records the `result` of an `ftruncate` of `inode` to no bytes, which Samba calls in place of `O_TRUNC`.
+    pub(super) async fn record_part_truncation(&self, inode: &Inode, result: &MountResult<()>) {
+        if let Some(mut guard) = self.lock_edit_of(inode).await
+            && let Some((edit, name)) = guard.as_mut().zip(PartName::parse(&inode.get_path()))
+        {
+            match result {
+                Ok(()) => edit.record_replacement(name.index),
+                Err(MountError::Drive(error)) => edit.record_refusal(name.index, error),
+                Err(_) => {}
+            }
+        }
+    }
+
     async fn replace_part(&self, edit: &mut ShapefileEdit, index: usize, inode: Option<Arc<Inode>>) {
         edit.handles.retain(|_, (open_index, _)| *open_index != index);
         if let Some(old_inode) = edit.parts.insert(index, inode).flatten() {
-            old_inode.state.lock().is_detached = true;
+            self.inodes.lock().detach_inode(&old_inode);
             self.release_part(&old_inode).await;
         }
     }
@@ -311,7 +351,9 @@ impl Volume {
             return Ok(Err(file));
         };
         let edit = guard.as_mut().ok_or(Errno::ESTALE)?;
-        if let Some(base) = edit.bases[name.index].clone().filter(|_| !edit.parts.contains_key(&name.index)) {
+        if let Some(base) = edit.bases[name.index].clone().filter(|_| !edit.parts.contains_key(&name.index))
+            && !self.adopt_part(edit, name.index, &file.inode, &base).await?
+        {
             self.add_part(edit, name.index, path, Metadata::from(&base), Some(base)).await?;
         }
         let own_inode =

@@ -24,7 +24,7 @@ use crate::inodes::{Inode, InodeState, Metadata};
 use crate::processes::Caller;
 use crate::unsaved::units::KeptUnit;
 use crate::volume::Volume;
-use crate::volume::saving::{NewContent, convert_metadata, describe_edit};
+use crate::volume::saving::{NewContent, convert_metadata, convert_state, describe_edit};
 
 /// An edit without an open part is saved after this time, even if its parts do not match.
 const EDIT_IDLE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -76,7 +76,7 @@ impl PartUpdate {
                     }
                     _ => PartChange::Replace,
                 };
-                (change, convert_metadata(inode.state.lock().metadata), body)
+                (change, convert_state(&inode.state.lock()), body)
             }
             (PartAction::Touch, Some(base)) => {
                 let change = PartChange::Edit { ranges: Vec::new(), size: base.size };
@@ -172,7 +172,8 @@ impl Volume {
         if existing_count < RECORD_PART_COUNT || edit.replaced_parts.len() == RECORD_PART_COUNT {
             return (1..RECORD_PART_COUNT).contains(&existing_count);
         }
-        self.is_copying_other_parts(edit).await || self.has_mismatched_parts(edit).await
+        // A gateway cannot tell which program of its client has replaced the part.
+        self.is_gateway() || self.is_copying_other_parts(edit).await || self.has_mismatched_parts(edit).await
     }
 
     /// Returns whether a part with records is deleted, or their headers disagree. Some programs write headers that never
@@ -224,7 +225,9 @@ impl Volume {
             Err(error) => self.keep_unit(&edit, &updates, idempotency_key, error),
         };
         for inode in edit.parts.values().flatten() {
-            inode.state.lock().is_detached |= result.is_err();
+            if result.is_err() {
+                self.inodes.lock().detach_inode(inode);
+            }
             if keep_result.is_ok() {
                 self.release_part(inode).await;
             }
@@ -351,6 +354,7 @@ impl Volume {
         let indexes = Vec::from_iter((0..PART_COUNT).filter(|index| edit.exists(*index)));
         let unit =
             KeptUnit { id: idempotency_key.clone(), part_count: indexes.len(), is_incomplete: edit.failure.is_some() };
+        let is_unreported = self.is_gateway() && !unit.is_incomplete;
         for index in indexes {
             let base = edit.bases[index].as_ref();
             let action = updates.iter().find(|update| update.index == index).map(|update| &update.action);
@@ -365,7 +369,10 @@ impl Volume {
                 .map(|base| replacing_caller.map_or(base.etag, |caller| self.history.select_kept_base(caller, base)));
             let (unit, file_id) = (Some(unit.clone()), edit.lease_holder.get_file_id(edit.bases[MAIN_PART].as_ref()));
             let kept_edit = describe_edit(state, idempotency_key.clone(), error.to_string());
-            self.keep_edit(&UnsavedEdit { base_etag, unit, file_id, ..kept_edit }, &draft)?;
+            self.keep_edit(&UnsavedEdit { base_etag, unit, file_id, is_unreported, ..kept_edit }, &draft)?;
+        }
+        if is_unreported {
+            self.retry_request.notify_one();
         }
         Ok(())
     }

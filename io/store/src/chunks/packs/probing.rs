@@ -6,7 +6,7 @@ use meshdrive_core::ids::ObjectId;
 
 use super::Packs;
 use crate::chunks::index::{Index, LOCATIONS, Location};
-use crate::chunks::pack_files::Extent;
+use crate::chunks::pack_directory::Extent;
 
 /// The rows among which a probe looks for a retained copy.
 const SAMPLED_ROW_COUNT: usize = 16;

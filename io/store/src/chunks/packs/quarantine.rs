@@ -8,13 +8,13 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
+use meshdrive_core::chunk_store::Retention;
 use meshdrive_core::environment::StorageError;
 use meshdrive_core::ids::ObjectId;
 
 use super::Packs;
-use crate::chunks::Retention;
 use crate::chunks::index::{LOCATIONS, Location, QUARANTINED_LOCATIONS, WriteClass};
-use crate::chunks::pack_files::Extent;
+use crate::chunks::pack_directory::Extent;
 
 /// The quarantined copies that one round reads at most.
 const MAX_REREAD_COUNT: usize = 1024;

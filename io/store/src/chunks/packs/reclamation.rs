@@ -81,7 +81,7 @@ impl Packs {
         candidates.map(|pack| pack.length - pack.usage.retained_bytes).sum()
     }
 
-    /// See [`crate::ChunkStore::charge_metadata`].
+    /// See [`crate::PackStore::charge_metadata`].
     pub fn charge_metadata(self: &Arc<Self>, byte_count: u64) {
         let byte_count = byte_count.min(self.reclaimer.cache_quota / 4 * 3);
         if self.reclaimer.metadata_bytes.swap(byte_count, Ordering::Relaxed) < byte_count {

@@ -9,32 +9,16 @@ use std::sync::Arc;
 use meshdrive_core::ids::ObjectId;
 
 use super::Packs;
-use crate::chunks::ChunkStore;
+use crate::chunks::PackStore;
 use crate::chunks::index::{Index, LOCATIONS, Location, PACK_CHANGE_TIMES};
 use crate::chunks::pack_directory::PackId;
 
-impl ChunkStore {
-    /// Returns whether a pack with retained objects may have changed before the start, and has not been read since.
-    pub fn has_unverified_packs(&self) -> bool {
-        !self.packs.unverified_packs.lock().is_empty()
-    }
-
-    /// Reads those packs, which quarantines their damaged objects. It also records the change times of the finished packs.
+impl PackStore {
+    /// Reads the unverified packs, which quarantines their damaged objects. It also records the change times of the finished packs.
     pub async fn verify_packs(&self) {
         let packs = self.packs.unverified_packs.lock().clone();
         self.packs.verify_packs(packs).await;
         self.packs.run_blocking(|packs| packs.record_finished_packs()).await;
-    }
-
-    /// Records the change times of the packs that are still open, before a clean stop. A later write changes them again.
-    pub fn record_open_packs(&self) {
-        let packs = self.packs.index.lock().unrecorded_packs.clone();
-        packs.into_iter().for_each(|pack| self.packs.record_change_time(pack, self.packs.files.read_change_time(pack)));
-    }
-
-    /// Like [`ChunkStore::verify_packs`], for the packs that contain `ids`.
-    pub async fn verify_objects(&self, ids: &[ObjectId]) {
-        self.packs.verify_objects(ids).await;
     }
 }
 
@@ -98,7 +82,7 @@ impl Packs {
         packs.into_iter().for_each(|pack| self.record_change_time(pack, self.files.read_change_time(pack)));
     }
 
-    fn record_change_time(&self, pack: PackId, change_time: Option<i64>) {
+    pub fn record_change_time(&self, pack: PackId, change_time: Option<i64>) {
         let index = self.index.lock();
         if let Some(change_time) = change_time.filter(|_| index.packs.contains_key(&pack)) {
             self.database.put_value(PACK_CHANGE_TIMES, pack.to_be_bytes(), &change_time);

@@ -4,12 +4,12 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use meshdrive_consensus::membership::ReplicaReporter;
+use meshdrive_core::chunk_store::Retention;
 use meshdrive_core::content::{Content, Holder, REPLICA_COUNT, StripeSet};
 use meshdrive_core::ids::{FileKey, PeerId, Version};
 use meshdrive_core::record::LogId;
 use meshdrive_metadata::namespace::PreparedContent;
 use meshdrive_simenv::Verdict;
-use meshdrive_store::Retention;
 
 use super::cluster::{Cluster, WRITER, list_other_servers};
 use crate::repair::STEP_TIMEOUT;

@@ -9,6 +9,7 @@ use futures::future::try_join_all;
 use meshdrive_consensus::heads::HeadStore;
 use meshdrive_consensus::membership::Membership;
 use meshdrive_consensus::paxos::{Consensus, QueueWait};
+use meshdrive_core::chunk_store::Retention;
 use meshdrive_core::content::{Content, TreeRoot};
 use meshdrive_core::content_tree::{Edit, ObjectSink, apply_edits, encrypt_chunk};
 use meshdrive_core::environment::Priority;
@@ -24,7 +25,7 @@ use meshdrive_metadata::namespace::{
 use meshdrive_roster::testing::{create_test_genesis, create_test_spec, derive_grant_seed};
 use meshdrive_roster::{DriveSpec, Genesis, RosterStore};
 use meshdrive_simenv::{FakeSigner, Simulation};
-use meshdrive_store::{ChunkStore, ChunkStoreOptions, Retention};
+use meshdrive_store::{PackStore, PackStoreOptions};
 use tempfile::TempDir;
 
 use crate::repair::{PAGE_LENGTH, Repair, STEP_TIMEOUT};
@@ -74,14 +75,14 @@ impl Cluster {
         let roster = RosterStore::start(environment.clone(), &self.genesis, derive_grant_seed(peer)).unwrap();
         let heads = HeadStore::start(environment.clone(), roster.clone());
         let liveness = ServerLiveness::start(environment.clone(), roster.clone());
-        let options = ChunkStoreOptions { cache_quota: 1 << 30, memory_cache_bytes: 0 };
+        let options = PackStoreOptions { cache_quota: 1 << 30, memory_cache_bytes: 0 };
         let directory = self.directory.path().join(peer.to_string());
         let database = environment.database.clone();
         let store = if self.importing_server == Some(peer) {
-            ChunkStore::rebuild_index(&directory, &[], database.clone()).unwrap();
-            ChunkStore::open_for_replicas(&directory, &[], database, options).unwrap()
+            PackStore::rebuild_index(&directory, &[], database.clone()).unwrap();
+            PackStore::open_for_replicas(&directory, &[], database, options).unwrap()
         } else {
-            ChunkStore::open_synchronous(&directory, database, options).unwrap()
+            PackStore::open_synchronous(&directory, database, options).unwrap()
         };
         let block_service = BlockService::start(environment.clone(), roster.clone(), store.clone(), liveness.clone());
         let holder = Arc::new(VoteHolder(block_service.clone()));
@@ -201,7 +202,7 @@ impl Cluster {
     pub fn list_retaining_servers(&self, root: TreeRoot) -> Vec<PeerId> {
         let is_retaining = |server: &PeerId| {
             let store = &self.get_repair(*server).store;
-            let objects = self.simulation.block_on(TreeWalk::new(root, None).list_objects(store));
+            let objects = self.simulation.block_on(TreeWalk::new(root, None).list_objects(&**store));
             objects.is_ok_and(|objects| objects.iter().all(|object| store.is_retained(Retention::Replica, object.id)))
         };
         (0..WRITER.0).map(PeerId).filter(|&server| self.simulation.is_running(server)).filter(is_retaining).collect()
@@ -264,7 +265,7 @@ pub async fn commit_prepared(write: PendingWrite<'_>, prepared: PreparedContent)
     let mut commit = write.begin_commit(STEP_TIMEOUT, QueueWait::WhileProgressing).await.unwrap();
     let committed = loop {
         match commit.prepare().await.unwrap() {
-            WriteStep::Build(state) => commit.propose(write.seal_file(&state, prepared.clone())).await.unwrap(),
+            WriteStep::Build(state) => commit.propose(write.seal_file(&state, prepared.clone()).await).await.unwrap(),
             WriteStep::Committed(committed) => break committed,
         }
     };

@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
+use meshdrive_core::chunk_store::Retention;
 use meshdrive_core::content::{Availability, Content, StripeSet, TreeRoot};
 use meshdrive_core::content_tree::list_children;
 use meshdrive_core::ids::{ObjectId, PeerId};
 use meshdrive_core::record::LogId;
-use meshdrive_store::Retention;
 
 use super::cluster::{Cluster, WRITER, list_other_servers};
 use crate::repair::STEP_TIMEOUT;

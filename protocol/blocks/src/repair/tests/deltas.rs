@@ -6,6 +6,7 @@ use std::time::Duration;
 use futures::TryStreamExt;
 use futures::future::join;
 use meshdrive_consensus::paxos::{CommitRequest, Draft, LeaseClaim, QueueWait};
+use meshdrive_core::chunk_store::Retention;
 use meshdrive_core::codec::hash_value;
 use meshdrive_core::content::{
     Availability, Content, ContentHolder, ContentSource, REPLICA_COUNT, StripeSet, TreeRoot,
@@ -19,7 +20,6 @@ use meshdrive_core::roster::AcceptorSet;
 use meshdrive_metadata::namespace::{BaseRule, PreparedContent, WriteStep};
 use meshdrive_roster::RosterChange;
 use meshdrive_simenv::{Message, Verdict};
-use meshdrive_store::Retention;
 
 use super::cluster::{CHUNK_SIZE, Cluster, WRITER};
 use crate::repair::STEP_TIMEOUT;
@@ -109,7 +109,7 @@ impl Drive {
             let commit = async {
                 let mut commit = write.begin_commit(STEP_TIMEOUT, QueueWait::WhileProgressing).await.unwrap();
                 while let WriteStep::Build(state) = commit.prepare().await.unwrap() {
-                    commit.propose(write.seal_file(&state, prepared.clone())).await.unwrap();
+                    commit.propose(write.seal_file(&state, prepared.clone()).await).await.unwrap();
                 }
             };
             join(commit, upload.collect_receipts(&tree, Some(&content))).await.1.unwrap();
@@ -177,7 +177,7 @@ impl Drive {
     /// Asserts that each object of `root`, which the laptop has read, is retained under a replica reference on it by
     /// enough servers.
     fn assert_replicated(&self, root: TreeRoot) {
-        let objects = TreeWalk::new(root, None).list_objects(&self.cluster.get_repair(WRITER).store);
+        let objects = TreeWalk::new(root, None).list_objects(&*self.cluster.get_repair(WRITER).store);
         let references: Vec<_> = (self.iterate_servers())
             .filter_map(|repair| {
                 Some((&repair.store, repair.block_service.get_reference(self.file_key, root)?.stripes))

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use meshdrive_consensus::membership::ReplicaReporter;
+use meshdrive_core::chunk_store::Retention;
 use meshdrive_core::content::{REPLICA_COUNT, StripeSet};
 use meshdrive_core::content_tree::list_children;
 use meshdrive_core::environment::Method;
@@ -15,7 +16,6 @@ use meshdrive_core::interface::WriteOptions;
 use meshdrive_core::record::LogId;
 use meshdrive_metadata::namespace::{BaseRule, ContentBuilder};
 use meshdrive_simenv::{Message, Verdict};
-use meshdrive_store::Retention;
 use parking_lot::Mutex;
 
 use super::cluster::{Cluster, NewContent, WRITER, list_other_servers};

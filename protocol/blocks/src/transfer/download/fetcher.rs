@@ -9,11 +9,11 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Either, select, try_join_all};
 use meshdrive_core::backoff::Backoff;
+use meshdrive_core::chunk_store::Protection;
 use meshdrive_core::content::StripeSet;
 use meshdrive_core::content_tree::ContentError;
 use meshdrive_core::environment::{MonotonicTime, Priority, StorageError};
 use meshdrive_core::ids::{FileKey, ObjectId, PeerId, compute_rendezvous_weight};
-use meshdrive_store::Protection;
 use parking_lot::Mutex;
 
 use self::requests::Source;
@@ -87,7 +87,7 @@ impl Fetcher {
             is_proxy: false,
             is_for_holder: false,
             timeout,
-            protection: Arc::new(block_service.store.protect([])),
+            protection: Arc::new(block_service.store.protect(&[])),
             last_progress_at: Arc::new(Mutex::new(block_service.environment.get_time())),
         }
     }

@@ -23,7 +23,7 @@ impl BlockService {
     /// Returns the encoded reply, because it must carry its memory permit.
     pub(crate) async fn handle_fetch(self: Arc<Self>, sender: PeerId, mut request: FetchRequest) -> Bytes {
         request.ids.truncate(MAX_REQUEST_ITEMS);
-        let _protection = self.store.protect(request.ids.iter().copied());
+        let _protection = self.store.protect(&request.ids);
         let is_neighbor = matches!(request.mode, FetchMode::Neighbor { .. });
         let max_backlog = if is_neighbor { MAX_NEIGHBOR_BACKLOG } else { MAX_FETCH_TIME };
         let topology = self.get_topology();
@@ -94,7 +94,7 @@ impl BlockService {
             }
         }
         if let Some(Subtree { root, known_root, is_whole_read }) = subtree {
-            let objects = TreeWalk::new(root, known_root).list_objects(&self.store).await.unwrap_or_default();
+            let objects = TreeWalk::new(root, known_root).list_objects(&*self.store).await.unwrap_or_default();
             // A cold read of a range may need none of the later chunks.
             let object_count = if is_whole_read || known_root.is_some() { usize::MAX } else { 1 };
             ids.extend(objects.iter().skip(1).take(object_count).map(|object| object.id));

@@ -28,7 +28,7 @@ impl BlockService {
     /// A group is fetched as if all of its objects belonged to its first file. An object that the holders of that file
     /// lack stays missing.
     pub async fn fetch_small_files(self: &Arc<Self>, files: &[SmallFile<'_>], timeout: Duration) -> Vec<bool> {
-        let _protection = self.store.protect(files.iter().map(|file| file.content.root.id));
+        let _protection = self.store.protect(&Vec::from_iter(files.iter().map(|file| file.content.root.id)));
         let is_single_object = |file: &SmallFile| file.content.root.height == 0;
         let is_stored = |file: &SmallFile| self.store.contains(file.content.root.id);
         let mut groups = BTreeMap::<_, (Fetcher, Vec<SizedObject>)>::new();

@@ -145,9 +145,9 @@ impl BlockService {
     ) -> Result<Vec<TreeRoot>, ContentError> {
         while let pages @ [_, ..] = walk.prune_frontier(&is_skipped).list_next_pages().as_slice() {
             self.top_up(Fetcher { is_page: true, ..fetcher.clone() }, pages).await?;
-            walk.expand_frontier(&self.store).await?;
+            walk.expand_frontier(&*self.store).await?;
         }
-        walk.list_objects(&self.store).await
+        walk.list_objects(&*self.store).await
     }
 
     /// Fetches those of `ids` that are not stored.

@@ -7,9 +7,9 @@ use bytes::Bytes;
 use futures::future::try_join;
 use hashlink::LruCache;
 use meshdrive_core::batch_window::BatchWindow;
+use meshdrive_core::chunk_store::{ChunkStore, Protection, Retention};
 use meshdrive_core::environment::{Database, MonotonicTime, StorageError};
 use meshdrive_core::ids::{ObjectId, PeerId};
-use meshdrive_store::{ChunkStore, Protection, Retention};
 use parking_lot::Mutex;
 
 use crate::transfer::BlockService;
@@ -52,7 +52,7 @@ impl ReplicaBatches {
 }
 
 async fn sync_replicas(
-    store: &ChunkStore,
+    store: &dyn ChunkStore,
     database: &dyn Database,
     ids: &[ObjectId],
 ) -> Result<Vec<ObjectId>, StorageError> {
@@ -82,11 +82,11 @@ impl BlockService {
         let is_staged = matches!(*ids, [id] if self.store.is_staged(id));
         let load = writer.filter(|_| is_staged).map(|writer| batches.count_tree(writer, environment.get_time()));
         if load.as_ref().is_none_or(|(_, is_busy)| !is_busy) {
-            return Ok(sync_replicas(&self.store, &*environment.database, ids).await?.is_empty());
+            return Ok(sync_replicas(&*self.store, &*environment.database, ids).await?.is_empty());
         }
         let (store, database) = (self.store.clone(), environment.database.clone());
         let sync_batch =
-            move |items: Vec<Vec<_>>| async move { sync_replicas(&store, &*database, &items.concat()).await };
+            move |items: Vec<Vec<_>>| async move { sync_replicas(&*store, &*database, &items.concat()).await };
         let missing_ids = batches.window.join_batch(environment, ids.to_vec(), MAX_DELAY, sync_batch).await?;
         Ok(!ids.iter().any(|id| missing_ids.contains(id)))
     }

@@ -9,10 +9,10 @@ use event_listener::Event;
 use futures::FutureExt;
 use futures::future::{Either, pending, select, select_all};
 use hashlink::LruCache;
+use meshdrive_core::chunk_store::Protection;
 use meshdrive_core::codec::decode_request;
 use meshdrive_core::environment::{Priority, StorageError, wait_until};
 use meshdrive_core::ids::{ObjectId, PeerId};
-use meshdrive_store::Protection;
 use parking_lot::Mutex;
 
 use crate::transfer::BlockService;
@@ -133,7 +133,7 @@ impl BlockService {
         if let Some(push) = request.push {
             return self.accept_push(sender, push.plan, objects).await;
         }
-        let protection = self.store.protect([]);
+        let protection = self.store.protect(&[]);
         let ids = self.receive_replicas(sender, objects, &protection).await.unwrap_or_default();
         self.environment.spawn(self.environment.sleep(REQUEST_DELAY).map(move |()| drop(protection)));
         self.finish_import(export_id, ids);

@@ -7,9 +7,9 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use meshdrive_core::chunk_store::Protection;
 use meshdrive_core::environment::MonotonicTime;
 use meshdrive_core::ids::PeerId;
-use meshdrive_store::Protection;
 
 use crate::transfer::BlockService;
 use crate::transfer::messages::{RenewUploadRequest, UploadId};

@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
+use meshdrive_core::chunk_store::Protection;
 use meshdrive_core::content::{Holder, StripeSet, TreeRoot};
 use meshdrive_core::content_tree::ContentError;
 use meshdrive_core::ids::{FileKey, PeerId};
-use meshdrive_store::Protection;
 
 use crate::transfer::BlockService;
 use crate::transfer::messages::{ReceiptReply, ReceiptRequest};
@@ -36,7 +36,7 @@ impl BlockService {
         if let Some(plan) = push.take_if(|plan| awaited.is_none() && !plan.completes_tree) {
             self.start_push(plan, &objects);
         }
-        let protection = self.store.protect([]);
+        let protection = self.store.protect(&[]);
         let mut ids = match self.receive_replicas(writer, objects, &protection).await {
             Ok(ids) => ids,
             Err(error) => return ReceiptReply::StorageFailed(error),

@@ -3,9 +3,9 @@
 use std::collections::HashSet;
 
 use hashlink::LruCache;
+use meshdrive_core::chunk_store::Retention;
 use meshdrive_core::content::{StripeSet, TreeRoot};
 use meshdrive_core::ids::{FileKey, ObjectId};
-use meshdrive_store::Retention;
 
 use crate::transfer::BlockService;
 use crate::transfer::policy::placement::is_in_share;
@@ -108,7 +108,7 @@ impl BlockService {
             if object.height == 0 {
                 stripes.0 &= !(1 << StripeSet::get_stripe(object.id));
             } else {
-                let Ok(children) = read_children(&self.store, object).await else { return StripeSet::default() };
+                let Ok(children) = read_children(&*self.store, object).await else { return StripeSet::default() };
                 stack.extend(children);
             }
         }
@@ -137,7 +137,7 @@ impl BlockService {
             return StripeSet(stripes.0 & !lost_stripes);
         }
         if subtree.height > 0 {
-            let Ok(children) = read_children(&self.store, subtree).await else { return StripeSet::default() };
+            let Ok(children) = read_children(&*self.store, subtree).await else { return StripeSet::default() };
             for child in children {
                 stripes = Box::pin(self.check_subtree(file_key, child, stripes, epoch)).await;
             }

@@ -2,10 +2,10 @@
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 
+use meshdrive_core::chunk_store::Retention;
 use meshdrive_core::content::{StripeSet, TreeRoot};
 use meshdrive_core::content_tree::ContentError;
 use meshdrive_core::ids::{FileKey, ObjectId};
-use meshdrive_store::Retention;
 
 use super::ReplicaReference;
 use super::owners::ReleasedTree;
@@ -71,7 +71,7 @@ impl BlockService {
     }
 
     async fn read_retained_children(&self, page: TreeRoot) -> Result<Vec<TreeRoot>, ContentError> {
-        match read_children(&self.store, page).await {
+        match read_children(&*self.store, page).await {
             // No acquisition has completed. The next one retains all objects below this page again.
             Err(_) if !self.store.has_retention(Retention::Replica, page.id) => Ok(Vec::new()),
             result => result,

@@ -60,7 +60,7 @@ impl BlockService {
         let reply = async {
             self.holder.arrivals.wait_for_arrival(file_key, root).await;
             let origin = Origin { file_key, root: Some(root), placement: sources, writer: Some(writer) };
-            self.start_receipt(origin, root, stripes, self.store.protect([])).await
+            self.start_receipt(origin, root, stripes, self.store.protect(&[])).await
         };
         self.environment.run_with_timeout(DELIVERY_TIMEOUT, reply).await.unwrap_or(ReceiptReply::InProgress)
     }
@@ -102,7 +102,7 @@ impl ContentHolder for VoteHolder {
         };
         // It joins the work for the writer's request if that is still running. Either way the replica reference gets a
         // new nonce.
-        match block_service.start_receipt(origin, root, StripeSet::ALL, block_service.store.protect([])).await {
+        match block_service.start_receipt(origin, root, StripeSet::ALL, block_service.store.protect(&[])).await {
             ReceiptReply::Signed(..) => Ok(()),
             ReceiptReply::StorageFailed(error) => Err(HoldError::Failed(error.to_string())),
             ReceiptReply::Unavailable(reason) => Err(HoldError::Failed(reason)),

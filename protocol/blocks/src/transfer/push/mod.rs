@@ -97,7 +97,7 @@ impl BlockService {
     async fn list_unpushed_objects(&self, origin: &Origin, new_ids: &[ObjectId]) -> Vec<ObjectId> {
         let Some(root) = origin.root else { return Vec::new() };
         let pushed_root = self.recent_trees.pushed_roots.lock().peek(&origin.file_key).copied();
-        let objects = TreeWalk::new(root, pushed_root).list_objects(&self.store).await.unwrap_or_default();
+        let objects = TreeWalk::new(root, pushed_root).list_objects(&*self.store).await.unwrap_or_default();
         objects.into_iter().map(|object| object.id).filter(|id| !new_ids.contains(id)).collect()
     }
 

@@ -89,7 +89,7 @@ impl BlockService {
         if self.environment.get_time() > save_time + MAX_SAVE_AGE || self.get_uplink_state().is_busy {
             return None;
         }
-        let objects = TreeWalk::new(root, known_root).list_objects(&self.store).await.ok()?;
+        let objects = TreeWalk::new(root, known_root).list_objects(&*self.store).await.ok()?;
         let ids = Vec::from_iter(objects.iter().map(|object| object.id));
         let objects = self.read_objects(&ids, MAX_PREFETCH_BYTES).await;
         (objects.len() == ids.len() && sum_lengths(&objects) <= MAX_PREFETCH_BYTES).then(|| {

@@ -22,13 +22,13 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use event_listener::Event;
 use futures::future::OptionFuture;
+use meshdrive_core::chunk_store::Protection;
 use meshdrive_core::content::{Content, Holder, StripeSet, TreeRoot};
 use meshdrive_core::content_tree::{ContentError, ObjectSink, Tree, list_children};
 use meshdrive_core::encryption::SecretKey;
 use meshdrive_core::environment::wait_until;
 use meshdrive_core::ids::{FileKey, PathHash, PeerId, Signature};
 use meshdrive_core::topology::Health;
-use meshdrive_store::Protection;
 use parking_lot::Mutex;
 
 use self::delivery::DeliveryLog;
@@ -161,7 +161,7 @@ impl BlockService {
             options,
             may_commit_fast,
             attempt: None,
-            protection: Arc::new(self.store.protect([])),
+            protection: Arc::new(self.store.protect(&[])),
             mode: Mutex::new(Mode::Inline { objects: BTreeMap::new(), length: 0 }),
             deliveries: Arc::default(),
             inline_reservation: Mutex::default(),

@@ -9,11 +9,12 @@ use event_listener::Event;
 use futures::StreamExt;
 use futures::future::{OptionFuture, join, join_all};
 use futures::stream::FuturesUnordered;
+use meshdrive_core::chunk_store::Protection;
 use meshdrive_core::content::{REPLICA_COUNT, StripeSet, TreeRoot};
 use meshdrive_core::content_tree::ContentError;
 use meshdrive_core::environment::{Environment, MonotonicTime, wait_until};
 use meshdrive_core::ids::{ObjectId, PeerId};
-use meshdrive_store::Protection;
+use meshdrive_core::topology::Topology;
 use parking_lot::Mutex;
 
 use super::schedule::MIN_WAN_ROUND_TRIP_TIME;
@@ -71,6 +72,25 @@ pub struct StreamState {
     /// When an object last reached its holders.
     last_success_time: MonotonicTime,
     error: Option<ContentError>,
+}
+
+/// One attempt to send an object along its chain.
+struct ChainAttempt {
+    /// The servers that have got all fragments so far. They are chosen when the first one is admitted, since servers may be
+    /// replaced while it waits.
+    servers: Option<Vec<PeerId>>,
+    /// Whether one of the chosen servers was at another site.
+    leaves_site: bool,
+    /// When the uplink's window last admitted a fragment.
+    admission_time: MonotonicTime,
+}
+
+impl ChainAttempt {
+    /// Returns whether the servers of other sites have all missed a fragment. Each of their replacements would fetch the
+    /// object from this site, so the attempt is repeated instead.
+    fn has_lost_export(&self, topology: &Topology) -> bool {
+        self.leaves_site && self.servers.iter().flatten().all(|&peer| topology.is_local(peer))
+    }
 }
 
 /// The state that an upload shares with its sending tasks.
@@ -273,28 +293,40 @@ impl UploadStream {
         .await
     }
 
-    /// Sends an object along its chain. A replacement holder fetches it from the others before it gives its receipt.
+    /// Returns the holders of `id` in such an order that it leaves this site once, and passes through no other slow site's uplink.
+    fn list_chain(&self, id: ObjectId) -> Vec<PeerId> {
+        let topology = self.block_service.get_topology();
+        let mut chain = Vec::from_iter(self.state.lock().placement.iterate_stripe_holders(StripeSet::get_stripe(id)));
+        chain.sort_by_cached_key(|&peer| (!topology.is_local(peer), !topology.is_well_connected(peer)));
+        chain
+    }
+
+    /// Sends an object along its chain, until it has left this site if the chain does. A replacement holder fetches it from
+    /// the others before it gives its receipt.
     ///
     /// Its last `split_length` bytes are [split](StoreRequest::is_split).
     async fn replicate_object(&self, object: TreeRoot, bytes: Bytes, split_length: usize) -> Result<(), ContentError> {
         let (environment, id) = (&self.block_service.environment, object.id);
-        let (mut first_failure_time, mut attempt_count) = (None, 0);
+        let (mut first_failure_time, mut attempt_count) = (None::<MonotonicTime>, 0);
         loop {
             attempt_count += 1;
-            let mut chain: Vec<_> =
-                self.state.lock().placement.iterate_stripe_holders(StripeSet::get_stripe(id)).collect();
-            // The object leaves this site once, and passes through no other slow site's uplink.
-            let topology = self.block_service.get_topology();
-            chain.sort_by_cached_key(|&peer| (!topology.is_local(peer), !topology.is_well_connected(peer)));
+            let (chain, topology) = (self.list_chain(id), self.block_service.get_topology());
             if self.attempt.is_resumed && self.is_exported(id, &chain).await {
                 return Ok(());
             }
-            let StoreReply { is_stored, failures } = self.send_in_fragments(&chain, object, &bytes, split_length).await;
+            let start_time = environment.get_time();
+            let attempt = Mutex::new(ChainAttempt { servers: None, leaves_site: false, admission_time: start_time });
+            let StoreReply { is_stored, failures } =
+                self.send_in_fragments(&chain, &attempt, object, &bytes, split_length).await;
+            let attempt = attempt.into_inner();
+            let is_stored = is_stored && !attempt.has_lost_export(&topology);
             if (is_stored && failures.is_empty()) || self.state.lock().is_closed {
                 return Ok(());
             }
             // An attempt may spend longer than the timeout behind other objects, so that time does not count.
-            let failure_time = *first_failure_time.get_or_insert(environment.get_time());
+            let queue_time = attempt.admission_time - start_time;
+            let failure_time = first_failure_time.map_or(environment.get_time(), |time| time + queue_time);
+            first_failure_time = Some(failure_time);
             let is_overloaded = chain.iter().any(|&peer| self.block_service.is_overloaded(peer));
             let timeout = self.options.timeout + if is_overloaded { OVERLOAD_ALLOWANCE } else { Duration::ZERO };
             let deadline = failure_time.max(self.state.lock().last_success_time) + timeout;
@@ -320,10 +352,12 @@ impl UploadStream {
         }
     }
 
-    /// Sends `object` along `chain` as the uplink's window admits it: whole, unless the link is slow or the upload eager.
+    /// Sends `object` as the uplink's window admits it: whole, unless the link is slow or the upload eager. `chain` has its
+    /// present holders.
     async fn send_in_fragments(
         &self,
         chain: &[PeerId],
+        attempt: &Mutex<ChainAttempt>,
         root: TreeRoot,
         object: &Bytes,
         split_length: usize,
@@ -348,26 +382,41 @@ impl UploadStream {
             remaining_length -= bytes.len();
             let (push, is_split) =
                 (push.clone(), has_local_holder && remaining_length + bytes.len() / 2 < split_length);
-            let (upload_id, chain) = (self.attempt.id, chain.to_vec());
-            let request = StoreRequest { upload_id, chain, position, push, is_split, bytes };
+            let request =
+                StoreRequest { upload_id: self.attempt.id, chain: Vec::new(), position, push, is_split, bytes };
             replies.push(async move {
                 let permit = OptionFuture::from(permit).await;
                 if index + 1 == count {
                     self.state.lock().pending_objects.insert(root, true);
                     self.changes.notify(usize::MAX);
                 }
-                self.send_fragment(request, permit).await
+                self.send_fragment(root.id, attempt, request, permit).await
             });
         }
         join_all(replies).await.into_iter().collect()
     }
 
-    async fn send_fragment(&self, mut request: StoreRequest, permit: Option<UplinkPermit>) -> StoreReply {
+    /// Sends `request`, a fragment of the object `id`, to the remaining servers of `attempt`.
+    async fn send_fragment(
+        &self,
+        id: ObjectId,
+        attempt: &Mutex<ChainAttempt>,
+        mut request: StoreRequest,
+        permit: Option<UplinkPermit>,
+    ) -> StoreReply {
         let (block_service, topology) = (&self.block_service, self.block_service.get_topology());
         {
             // A server may have been replaced, or the upload dropped, while the fragment was waiting.
+            let attempt = &mut *attempt.lock();
+            let servers = attempt.servers.get_or_insert_with(|| self.list_chain(id));
+            attempt.leaves_site |= servers.iter().any(|&peer| !topology.is_local(peer));
             let state = self.state.lock();
-            request.chain.retain(|&peer| !state.is_closed && state.placement.get_stripes(peer).0 != 0);
+            servers.retain(|&peer| !state.is_closed && state.placement.get_stripes(peer).0 != 0);
+            request.chain.clone_from(servers);
+            attempt.admission_time = block_service.environment.get_time();
+            if attempt.has_lost_export(&topology) {
+                return StoreReply::default();
+            }
         }
         let remote = Vec::from_iter(request.chain.iter().copied().filter(|&peer| !topology.is_local(peer)));
         // At a site that is cut off, each fragment would otherwise occupy the window until a ping has timed out.
@@ -377,7 +426,9 @@ impl UploadStream {
             let failures = remote.iter().map(|&peer| StoreFailure { peer, error: None }).collect();
             StoreReply { is_stored: false, failures }
         };
-        let has_arrived = remote.iter().any(|&peer| reply.failures.iter().all(|failure| failure.peer != peer));
+        let has_fragment = |peer: &PeerId| reply.failures.iter().all(|failure| failure.peer != *peer);
+        attempt.lock().servers.iter_mut().for_each(|servers| servers.retain(has_fragment));
+        let has_arrived = remote.iter().any(has_fragment);
         permit.filter(|_| has_arrived).into_iter().for_each(UplinkPermit::record_acknowledgement);
         // The caller reports a shortage of servers.
         self.replace_servers(&reply.failures).ok();

@@ -58,6 +58,7 @@ impl Acceptor {
         StateReport {
             boot_id: self.environment.boot_id,
             state_epoch,
+            rebuild_epoch: heads.get_rebuild_epoch(shard),
             has_state: state_epoch.is_some_and(|epoch| epoch != EpochId::INITIAL || self.has_had_state(shard)),
             predates_shard: roster.get_shard_volume(shard).is_some_and(|it| self.first_roster_version < it.created_at),
             has_inherited_votes,

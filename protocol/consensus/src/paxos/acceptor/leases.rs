@@ -6,13 +6,12 @@ use std::time::Duration;
 use meshdrive_core::environment::MonotonicTime;
 use meshdrive_core::ids::{LeaseEpoch, PeerId};
 use meshdrive_core::record::{LogId, Record};
-use meshdrive_core::roster::Role;
 use parking_lot::Mutex;
 
 use super::{Acceptor, AdmittedShard};
 use crate::paxos::logs::{get_lease_ttl, has_valid_lease};
-use crate::paxos::messages::{Envelope, Outcome, Renew, RequiredState, require};
-use crate::paxos::validation::is_same_member;
+use crate::paxos::messages::{Envelope, Outcome, Renew, RequiredState};
+use crate::paxos::validation::{check_write_access, is_same_member};
 
 struct LeaseTimer {
     expiry_time: MonotonicTime,
@@ -89,8 +88,7 @@ impl Acceptor {
             self.logs.adopt_head(head.clone(), sender).await?;
         }
         let mut shard = self.admit_request(&request, RequiredState::Active)?;
-        let role = shard.roster.get_role_at(sender, shard.roster.version);
-        require!(role >= Some(Role::Writer), "the member of peer {sender} does not have the writer role");
+        check_write_access(&shard.roster, sender, file_key, shard.roster.version)?;
         let is_held = |head: &Record| {
             head.lease_epoch == lease_epoch
                 && has_valid_lease(head, &shard.roster)

@@ -20,6 +20,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use event_listener::Event;
+use meshdrive_core::batch_signer::BatchSigner;
 use meshdrive_core::batch_window::BatchWindow;
 use meshdrive_core::certificate::{CertifiedRecord, IncarnationVector};
 use meshdrive_core::content::ContentHolder;
@@ -28,7 +29,6 @@ use meshdrive_core::environment::{Environment, MonotonicTime, WriteBatch};
 use meshdrive_core::ids::{Generation, PeerId, RosterVersion, ShardId};
 use meshdrive_core::record::LogId;
 use meshdrive_core::roster::Roster;
-use meshdrive_core::signing::BatchSigner;
 use meshdrive_roster::RosterStore;
 use parking_lot::{Mutex, MutexGuard};
 

@@ -5,11 +5,23 @@ use std::ops::Bound;
 use meshdrive_core::environment::{StorageError, WriteBatch};
 use meshdrive_core::epoch::EpochId;
 use meshdrive_core::ids::{FileKey, PeerId, ShardId, Slot};
-use meshdrive_core::record::{LogId, Record, SignedRecord};
+use meshdrive_core::record::{LogId, Record, RecordKind, SignedRecord};
 
 use super::{COLLECTED_PREFIXES, GAPS, HEAD_STAMPS, History, PAGE_LENGTH, RECORDS};
 use crate::paxos::client::PAGE_TIMEOUT;
 use crate::paxos::messages::{ReadRecords, RecordPage, Rejection, SlotRange};
+
+/// Returns whether `later`, which has a higher slot, may descend from `earlier`.
+fn may_precede(earlier: &Record, later: &Record) -> bool {
+    if earlier.slot + 1 == later.slot {
+        return later.previous_hash == earlier.compute_hash();
+    }
+    let get_request_id = |record: &Record| record.entry.as_ref().map(|entry| entry.request_id);
+    match &later.kind {
+        RecordKind::Write { batched } => earlier.get_version() + (batched.len() as u64) < later.get_version(),
+        _ => earlier.get_version() < later.get_version() || get_request_id(earlier) == get_request_id(later),
+    }
+}
 
 impl History {
     /// The last slot is inverted, so what remains of a gap sorts after it and no concurrent scan skips it.
@@ -84,21 +96,32 @@ impl History {
         Ok(())
     }
 
-    /// Stores `record` if this peer lacks its slot below the head, and neither adjacent record contradicts it.
+    /// Returns the gaps that contain the slot of `record`.
+    pub fn list_gaps_at(&self, record: &Record) -> Vec<SlotRange> {
+        let prefixes = record.get_file_key().map(|file_key| self.encode_key(file_key, &[])).into_iter();
+        let gaps = prefixes.flat_map(|prefix| self.database.iterate_prefix::<SlotRange>(GAPS, prefix));
+        gaps.map(|(_, gap)| gap).filter(|gap| gap.slots.contains(&record.slot)).collect()
+    }
+
+    /// Stores `record` if its slot is in a gap, and the records around that do not contradict it.
     pub fn add_missing_record(&self, record: &SignedRecord) -> Result<(), Rejection> {
-        let Some(file_key) = record.get_file_key() else { return Ok(()) };
-        let [parent, existing, child] =
-            [record.slot - 1, record.slot, record.slot + 1].map(|slot| self.get_record(file_key, slot));
-        if existing.is_some()
-            || parent.is_some_and(|parent| parent.compute_hash() != record.previous_hash)
-            || child.is_some_and(|child| child.previous_hash != record.compute_hash())
-        {
-            return Ok(());
-        }
-        let page = RecordPage { records: vec![record.clone()], is_truncated: false, collection: None };
-        let mut gaps = self.database.scan_prefix::<SlotRange>(GAPS, &self.encode_key(file_key, &[]), None, usize::MAX);
-        gaps.retain(|(_, gap)| gap.slots.contains(&record.slot));
-        gaps.iter().try_for_each(|(_, gap)| self.fill_gap(gap, &page))
+        self.list_gaps_at(record).iter().try_for_each(|gap| {
+            let mut page = RecordPage { records: vec![record.clone()], is_truncated: false, collection: None };
+            self.remove_contradicted_records(gap, &mut page);
+            self.fill_gap(gap, &page)
+        })
+    }
+
+    /// Removes the records of `page` that cannot be in one history with this peer's records around `gap`.
+    fn remove_contradicted_records(&self, &SlotRange { file_key, ref slots }: &SlotRange, page: &mut RecordPage) {
+        let previous = self.get_record(file_key, slots.start() - 1);
+        let next = self.find_record_from(file_key, slots.end() + 1..=Slot::MAX);
+        let follows_previous = previous.zip(page.records.first()).is_none_or(|(it, first)| may_precede(&it, first));
+        let is_compatible =
+            |record: &&SignedRecord| follows_previous && next.as_ref().is_some_and(|next| may_precede(record, next));
+        let length = page.records.iter().take_while(is_compatible).count();
+        page.is_truncated &= length == page.records.len();
+        page.records.truncate(length);
     }
 
     /// Adds to `batch` what follows from a head at `head_slot` that may not descend from the records of `file_key` here.
@@ -130,10 +153,13 @@ impl History {
     /// Copies every record that `source`, whose state must have `epoch`, has in this peer's gaps of `shard`. Returns
     /// whether it sent a request, which it does not without gaps.
     pub async fn fill_gaps(&self, shard: ShardId, source: PeerId, epoch: EpochId) -> Result<bool, Rejection> {
-        self.fill_gaps_from(shard, source, epoch, true).await
+        Ok(source != self.environment.peer_id && self.fill_gaps_from(shard, source, epoch, true).await?)
     }
 
-    /// Like [`Self::fill_gaps`]. What `source` has collected ends gaps only if its heads `are_ancestors` of this peer's.
+    /// Like [`Self::fill_gaps`]. Unless the heads of `source` `are_ancestors` of this peer's, it takes no record that
+    /// this peer's contradict, and what `source` has collected ends no gap.
+    ///
+    /// If `source` is this peer, the records that [`Self::rewind_log`] has left within gaps fill those.
     pub async fn fill_gaps_from(
         &self,
         shard: ShardId,
@@ -145,15 +171,19 @@ impl History {
         let own_epoch = self.heads.get_state_epoch(shard);
         loop {
             let rows = self.database.scan_prefix(GAPS, &shard.0.to_be_bytes(), after.as_deref(), PAGE_LENGTH);
-            if rows.is_empty() || source == self.environment.peer_id {
+            if rows.is_empty() {
                 return Ok(has_asked);
             }
             has_asked = true;
             let _permit = self.transfer_permits.acquire().await;
             let (keys, gaps): (Vec<_>, Vec<SlotRange>) = rows.into_iter().unzip();
             let request = ReadRecords(gaps, epoch);
-            let pages =
-                self.environment.call(source, &request, PAGE_TIMEOUT).await.map_err(Rejection::from_transient)?;
+            let mut pages = match source == self.environment.peer_id {
+                true => self.read_pages(&request.0),
+                false => {
+                    self.environment.call(source, &request, PAGE_TIMEOUT).await.map_err(Rejection::from_transient)?
+                }
+            };
             if pages.is_empty() {
                 return Err(Rejection::Unavailable(format!("peer {source} sent no page of history")));
             }
@@ -164,7 +194,10 @@ impl History {
             if self.heads.get_state_epoch(shard) != own_epoch {
                 return Err(Rejection::Outdated);
             }
-            for ((key, gap), page) in keys.into_iter().zip(&request.0).zip(&pages) {
+            for ((key, gap), page) in keys.into_iter().zip(&request.0).zip(&mut pages) {
+                if !are_ancestors {
+                    self.remove_contradicted_records(gap, page);
+                }
                 self.fill_gap(gap, page)?;
                 let prefix = page.collection.as_ref().map(|report| &report.prefix).filter(|_| are_ancestors);
                 if let Some(prefix) = prefix.filter(|prefix| prefix.first_slot > *gap.slots.start()) {

@@ -38,6 +38,8 @@ pub struct StateReport {
     pub boot_id: BootId,
     /// The last epoch that the server has entered, unless it has left a roster branch since.
     pub state_epoch: Option<EpochId>,
+    /// The last epoch that has rebuilt the history.
+    pub rebuild_epoch: EpochId,
     /// Whether the disk has had the whole state of the shard at some time, unlike one that was wiped.
     pub has_state: bool,
     /// Whether the disk is older than the shard, which is a home's. Its lack of state is then no sign that it was wiped.

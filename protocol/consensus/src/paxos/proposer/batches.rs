@@ -5,10 +5,10 @@
 
 use std::time::Duration;
 
+use meshdrive_core::batch_signer::BatchSigner;
 use meshdrive_core::batch_window::BatchWindow;
 use meshdrive_core::ids::{DriveId, Signature};
 use meshdrive_core::record::{Record, RecordKind, compute_writer_digest};
-use meshdrive_core::signing::BatchSigner;
 
 use super::Proposer;
 

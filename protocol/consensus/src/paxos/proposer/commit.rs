@@ -1,6 +1,7 @@
 //! A commit: its attempts, and the outcome that it may report.
 
 mod fast_attempt;
+mod reads;
 
 use std::collections::BTreeSet;
 use std::pin::pin;
@@ -158,6 +159,8 @@ enum Basis<'a> {
     /// This peer's own head, for a fast proposal.
     Local(QuorumView),
     Promised(Box<Prepared<'a>>),
+    /// A quorum read, which justifies only a refusal.
+    Read,
 }
 
 struct Build<'a> {
@@ -217,26 +220,6 @@ impl<'a> Commit<'a> {
         Self { is_slot_fixed: true, ..self }
     }
 
-    /// Returns the state of the log, or the result if the log has the request ID. It uses no ballot, and so delays nobody.
-    pub async fn probe(mut self) -> Result<Step, ConsensusError> {
-        let (proposer, log) = (self.proposer, self.request.log);
-        loop {
-            let mut view =
-                Box::pin(proposer.reader.read_decided(log, self.request.list_request_ids(), &mut self.retry)).await?;
-            if self.adopt_result(&mut view).await? {
-                return self.prepare().await;
-            }
-            if view.is_lookup_complete() {
-                return match Box::pin(self.build_context(&view)).await {
-                    Ok(context) => Ok(Step::Build(context)),
-                    Err(Failure::Refused(error)) => Err(error),
-                    Err(Failure::Rejected(rejection)) => Err(rejection.into()),
-                };
-            }
-            self.retry.wait_after(Rejection::Outdated).await?;
-        }
-    }
-
     /// Returns the state of the log on which the caller builds its draft, or the result once the log has the request ID.
     pub async fn prepare(&mut self) -> Result<Step, ConsensusError> {
         if let Some(late_decision) = self.take_late_decision() {
@@ -292,6 +275,10 @@ impl<'a> Commit<'a> {
         let result = match (draft, basis) {
             (Ok(draft), Basis::Local(view)) => Box::pin(self.propose_fast(view, entry, draft, delivery)).await,
             (Ok(draft), Basis::Promised(prepared)) => Box::pin(self.propose_draft(*prepared, entry, draft)).await,
+            (Ok(_), Basis::Read) => {
+                self.base_version = None;
+                Ok(())
+            }
             // This peer's head may be old, so only a quorum's answers justify a refusal.
             (Err(_), Basis::Local(view)) => {
                 // They will probably confirm it, as for the creation of an existing file.
@@ -303,8 +290,8 @@ impl<'a> Commit<'a> {
                 self.fast_attempt_count = 0;
                 Ok(())
             }
-            (Err(refusal), Basis::Promised(prepared)) => {
-                drop(prepared);
+            (Err(refusal), basis) => {
+                drop(basis);
                 let is_decided = Box::pin(self.finalize_open_slot()).await?;
                 self.lock.record_progress();
                 return is_decided.then_some(()).ok_or(CommitError::Refused(refusal));
@@ -413,6 +400,7 @@ impl<'a> Commit<'a> {
             {
                 return Err(ConsensusError::Unavailable("another record has taken the slot".to_owned()).into());
             }
+            None if self.is_stale_in_contention() => return self.begin_refusal().await,
             None if let Some(context) = self.begin_fast_attempt().await => return Ok(Some(context)),
             None => {
                 // Without the base, a refused write would close the next slot, and cost its writer the fast commit.

@@ -49,7 +49,7 @@ impl FetchedEntries {
 }
 
 impl LogReader {
-    /// Returns the entries of `versions`, oldest first and at most [`MAX_VERSIONS_PER_READ`]. They must all exist.
+    /// Returns the entries of `versions`, oldest first and at most [`MAX_VERSIONS_PER_READ`]. They must all have existed.
     ///
     /// It omits those whose records a recovery or a restore from backups has lost, and those that are collected.
     pub async fn read_versions(
@@ -142,7 +142,7 @@ impl LogReader {
         }
     }
 
-    /// Like [`Self::fetch_entries`], if the first version of `request` is below the head and no acceptor has its entry.
+    /// Like [`Self::fetch_entries`], if the first version of `request` is decided or undone, and no acceptor has it.
     async fn skip_lost_versions(
         &self,
         request: &ReadVersions,
@@ -152,7 +152,11 @@ impl LogReader {
         let (first_version, last_version) = request.versions.clone().into_inner();
         let head_version = view.head.as_ref().map_or(0, |head| head.get_version());
         if head_version <= first_version {
-            return Ok(None);
+            // Backups of different instants can keep one part of a transaction, which names a version that they lack.
+            let is_undone = head_version < first_version
+                && view.head.as_ref().is_none_or(|head| head.get_intent().is_none())
+                && view.iterate_undecided_votes().next().is_none();
+            return Ok(is_undone.then(|| FetchedEntries::new(Vec::new(), last_version.saturating_add(1))));
         }
         let Some(pages) = self.ask_all_acceptors(request, view, retry).await else { return Ok(None) };
         if pages.iter().flat_map(|page| &page.collection).any(|report| report.prefix.first_version > first_version) {

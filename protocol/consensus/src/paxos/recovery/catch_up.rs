@@ -1,5 +1,6 @@
 //! The catch-up that an acceptor makes after every start, before it counts toward any quorum.
 
+use std::ops::RangeInclusive;
 use std::pin::pin;
 use std::time::Duration;
 
@@ -10,7 +11,6 @@ use meshdrive_core::ids::{Generation, PeerId, ShardId};
 use meshdrive_core::roster::{Roster, Shard};
 use meshdrive_roster::ACCEPTOR_COUNT;
 
-use super::epoch_planning::HAND_BACK_TIMEOUTS;
 use super::transfer::{Source, have_same_incarnations};
 use super::{MIN_PARTICIPANT_COUNT, Recovery};
 use crate::paxos::acceptor::GenerationState;
@@ -18,6 +18,9 @@ use crate::paxos::client::STEP_TIMEOUT;
 use crate::paxos::client::batcher::{BATCH_TIMEOUT, compute_resend_period};
 use crate::paxos::messages::{Rejection, RequiredState, ShardAction, ShardQuery, ShardReport};
 use crate::paxos::quorum::{Group, Round};
+
+/// The same for a server that a cold start can do without. If that was not restored, it has newer records.
+pub(super) const HAND_BACK_TIMEOUTS: RangeInclusive<Duration> = Duration::from_secs(2)..=STEP_TIMEOUT;
 
 /// The delay after a failed step. It has no jitter, so that the shards' next requests share a message.
 pub(super) const RETRY_DELAY: Duration = Duration::from_millis(200);

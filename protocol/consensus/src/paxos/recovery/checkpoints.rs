@@ -27,7 +27,7 @@ const HOME_TIMEOUT: Duration = Duration::from_secs(30);
 const STAGGER_DIVISOR: u32 = 8;
 /// The least of that time.
 const MIN_STAGGER: Duration = Duration::from_secs(1);
-/// After this many checkpoints without a new record, every stamp is due, and the roster gets no further one.
+/// After this many checkpoints without a new record or a handover, every stamp is due, and the roster gets no further one.
 const MAX_IDLE_CHECKPOINTS: usize = HORIZON_DISTANCE + 3;
 /// The heads that a scan of a shard holds in memory.
 const SCAN_PAGE_LENGTH: usize = 256;
@@ -39,14 +39,17 @@ impl Recovery {
 
     /// Keeps the stored uptime current and, on an acceptor of the roster, decides each checkpoint that is due.
     pub(super) async fn decide_checkpoints(self: Arc<Self>) {
-        // The heads at a checkpoint, and the number of later ones that had the same.
-        let (mut observed, mut idle_count) = ((0, self.logs.heads.get_fingerprint()), 0);
+        // The heads and generations at a checkpoint, and the number of later ones that had the same.
+        let (mut observed, mut idle_count) = ((0, self.logs.heads.get_fingerprint(), Vec::new()), 0);
         loop {
             let (roster, clock) = (self.roster.get_roster(), &self.collection_clock);
             let (checkpoint, fingerprint) =
                 (roster.get_checkpoints(SCOPE).get_last(), self.logs.heads.get_fingerprint());
-            idle_count = if fingerprint == observed.1 { idle_count + usize::from(checkpoint != observed.0) } else { 0 };
-            observed = (checkpoint, fingerprint);
+            // A new acceptor stamps the records that it has copied anew, so they need as many checkpoints as a new record.
+            let generations = Vec::from_iter(roster.iterate_file_shards().map(|(_, row)| row.complete_generation));
+            let is_idle = fingerprint == observed.1 && generations == observed.2;
+            idle_count = if is_idle { idle_count + usize::from(checkpoint != observed.0) } else { 0 };
+            observed = (checkpoint, fingerprint, generations);
             let (age, interval) = (clock.measure_checkpoint_age(checkpoint), clock.get_checkpoint_interval());
             let index = roster.roster_shard.get_acceptor_set().find_index(self.environment.peer_id);
             let mut pause = clock.get_store_interval();
@@ -138,7 +141,7 @@ impl Recovery {
                         }
                     }
                 }
-                self.collection_clock.observe_roster().await;
+                self.observe_roster().await;
             }
             roster = self.roster.wait_for_version(roster.version + 1).await;
         }

@@ -2,6 +2,9 @@
 //!
 //! The first acceptors of the epoch merge the stopped states of all participants. Each reaches the same heads, and from
 //! then on takes only records that the epoch has certified. Every other server copies the state of such an acceptor.
+//!
+//! Where the newest states lack records of the history, older states and votes may offer different ones. Only one acceptor
+//! then merges, and [rebuilds](crate::heads::HeadStore::set_rebuild_epoch) the history.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -10,6 +13,7 @@ use futures::future::try_join_all;
 use meshdrive_core::environment::WriteBatch;
 use meshdrive_core::epoch::{Epoch, EpochId};
 use meshdrive_core::ids::{Generation, PeerId, RecordHash, ShardId};
+use meshdrive_core::record::SignedRecord;
 use meshdrive_core::roster::Roster;
 
 use super::Recovery;
@@ -125,14 +129,22 @@ impl Recovery {
         let pull = Pull { mode: PullMode::Mirror, epoch, source_epoch: epoch };
         let mut has_read = self.pull_state(shard, source, pull).await?;
         let (mut votes, mut batch) = (Vec::new(), WriteBatch::default());
-        if is_acceptor(&self.roster.get_roster(), shard, self.environment.peer_id) {
+        let keeps_history = is_acceptor(&self.roster.get_roster(), shard, self.environment.peer_id);
+        if source.value.rebuild_epoch != self.logs.heads.get_rebuild_epoch(shard) {
+            // The two histories may differ even below equal heads.
+            if keeps_history {
+                self.history.build_gap_index(shard).await?;
+            }
+            self.logs.heads.set_rebuild_epoch(shard, source.value.rebuild_epoch).await?;
+        }
+        if keeps_history {
             has_read |= self.history.fill_gaps(shard, source.acceptor, epoch).await?;
             // The source's history has all that the epoch has taken from earlier ones, so the other rows may be undone.
             self.history.delete_records_in_gaps(shard, &mut batch);
             votes = self.recover_votes(shard, source.value.votes.iter().collect(), &[]).await?;
         }
         if has_read {
-            self.confirm_boot_id(shard, source).await?;
+            self.confirm_state(shard, source).await?;
         }
         self.acceptor.enter_epoch(shard, epoch, votes, batch)
     }
@@ -153,13 +165,20 @@ impl Recovery {
         let source_epoch = source_epoch.ok_or(Rejection::CatchingUp)?;
         let acceptors = list_active_acceptors(roster, shard);
         let is_newest = |state: &State| state.value.state_epoch.unwrap_or(EpochId::DISCARDED) == source_epoch;
+        let own_id = self.environment.peer_id;
+        let rebuilder = select_rebuilder(roster, shard, epoch, states, is_newest);
         let mut states = Vec::from_iter(states);
         states.sort_by_cached_key(|state| {
-            let is_older = !is_newest(state);
-            (is_older, !acceptors.contains(&state.acceptor), self.client.estimate_round_trip(state.acceptor))
+            let (server, depth) = (state.acceptor, find_depth(roster, shard, state));
+            (!is_newest(state), Reverse(depth), !acceptors.contains(&server), self.client.estimate_round_trip(server))
         });
-        let newest_states = Vec::from_iter(states.iter().filter(|state| is_newest(state)));
-        let is_own_state_newest = newest_states.iter().any(|state| state.acceptor == self.environment.peer_id);
+        let (newest_states, older_states) = states.split_at(states.partition_point(|state| is_newest(state)));
+        let is_own_state_newest = newest_states.iter().any(|state| state.acceptor == own_id);
+        let rebuild_epoch = self.logs.heads.get_rebuild_epoch(shard);
+        let has_other_history = newest_states.iter().any(|state| state.value.rebuild_epoch != rebuild_epoch);
+        if (!is_own_state_newest || has_other_history) && rebuilder != Some(own_id) {
+            return Err(Rejection::CatchingUp);
+        }
         if source_epoch == EpochId::DISCARDED {
             self.logs.heads.drop_discarded_heads(shard, epoch.id).map_err(Rejection::from_transient)?;
         }
@@ -169,15 +188,23 @@ impl Recovery {
             let has_read = self.pull_state(shard, state, Pull { mode, epoch: epoch.id, source_epoch }).await?;
             read_servers.extend(has_read.then_some(state.acceptor));
         }
-        // The history before a restore may be only in older states.
-        for state in states.iter().filter(|state| acceptors.contains(&state.acceptor)) {
-            let Some(state_epoch) = state.value.state_epoch else { continue };
-            let has_read = self.history.fill_gaps_from(shard, state.acceptor, state_epoch, is_newest(state)).await?;
-            read_servers.extend(has_read.then_some(state.acceptor));
+        read_servers.extend(self.fill_gaps_from_states(shard, newest_states, &acceptors, true).await?);
+        // The history before a restore may be only in older states, or only in votes.
+        let has_older_history = older_states.iter().any(|it| it.value.has_state && acceptors.contains(&it.acceptor));
+        let mut voted_records = list_voted_records(roster, shard, &states)?;
+        voted_records.retain(|record| !self.history.list_gaps_at(record).is_empty());
+        let has_gaps = self.history.find_shard_with_gaps(shard.0) == Some(shard);
+        let mut batch = WriteBatch::default();
+        if !is_own_state_newest || has_other_history || has_older_history && has_gaps || !voted_records.is_empty() {
+            (rebuilder == Some(own_id)).then_some(()).ok_or(Rejection::CatchingUp)?;
+            tracing::debug!(%shard, "this acceptor rebuilds the history");
+            self.logs.heads.set_rebuild_epoch(shard, epoch.id).await?;
+            read_servers.extend(self.fill_gaps_from_states(shard, older_states, &acceptors, false).await?);
+            voted_records.into_iter().try_for_each(|record| self.history.add_missing_record(record))?;
+            self.history.delete_records_in_gaps(shard, &mut batch);
         }
-        self.archive_voted_records(roster, shard, &states)?;
-        let read_states = states.iter().filter(|state| read_servers.contains(&state.acceptor));
-        try_join_all(read_states.map(|state| self.confirm_boot_id(shard, state))).await?;
+        let read_states = states.iter().filter(|it| it.acceptor != own_id && read_servers.contains(&it.acceptor));
+        try_join_all(read_states.map(|state| self.confirm_state(shard, state))).await?;
         let votes = newest_states.iter().flat_map(|state| &state.value.votes);
         let witnesses = Vec::from_iter(newest_states.iter().map(|state| {
             let generations = state.value.generations.iter().map(|it| (it.generation, it.has_previous_state));
@@ -185,37 +212,29 @@ impl Recovery {
         }));
         let votes =
             self.recover_votes(shard, votes.filter(|vote| self.follows_head(vote)).collect(), &witnesses).await?;
-        self.acceptor.enter_epoch(shard, epoch.id, votes, WriteBatch::default())
+        self.acceptor.enter_epoch(shard, epoch.id, votes, batch)
     }
 
-    /// Fills gaps of the history with the records that `states`, which are stopped, have only as votes.
+    /// Fills the gaps of the history from those of `states` that belong to `acceptors`. Returns the servers that it has read.
     ///
-    /// A save succeeds before its acceptors have its certificate. If another participant supplies a later head, nobody
-    /// completes that slot again.
-    fn archive_voted_records(&self, roster: &Roster, shard: ShardId, states: &[&State]) -> Result<(), Rejection> {
-        let set = roster.get_shard(shard).ok_or(Rejection::Outdated)?.get_acceptor_set();
-        let mut votes_by_slot = BTreeMap::<_, Vec<&Vote>>::new();
-        for StateReport { state_epoch, votes, .. } in states.iter().map(|state| &state.value) {
-            let Some(depth) = state_epoch.and_then(|id| roster.epochs.find_depth(shard, id)) else { continue };
-            for vote in votes.iter().filter(|vote| roster.get_log_shard(vote.proposal.record.log) == shard) {
-                votes_by_slot.entry((Reverse(depth), *state_epoch, vote.get_position())).or_default().push(vote);
-            }
+    /// The order of `states` decides between different records of one slot.
+    async fn fill_gaps_from_states(
+        &self,
+        shard: ShardId,
+        states: &[&State],
+        acceptors: &[PeerId],
+        are_ancestors: bool,
+    ) -> Result<Vec<PeerId>, Rejection> {
+        let mut read_servers = Vec::new();
+        for state in states.iter().filter(|state| acceptors.contains(&state.acceptor)) {
+            // No server serves the records of a discarded branch, so a rebuild has only its own.
+            let is_own_rebuild = !are_ancestors && state.acceptor == self.environment.peer_id;
+            let own_epoch = is_own_rebuild.then_some(EpochId::DISCARDED);
+            let Some(state_epoch) = state.value.state_epoch.or(own_epoch) else { continue };
+            let has_read = self.history.fill_gaps_from(shard, state.acceptor, state_epoch, are_ancestors).await?;
+            read_servers.extend(has_read.then_some(state.acceptor));
         }
-        for ((_, state_epoch, (log, _)), mut votes) in votes_by_slot {
-            let Some(vote) = select_counting_votes(&votes).into_iter().max_by_key(|vote| vote.ballot) else { continue };
-            votes.retain(|other| other.proposal.record == vote.proposal.record);
-            // An acceptor without a state of that epoch may have voted too.
-            let is_known = |state: &&&State| {
-                set.acceptors.contains(&state.acceptor)
-                    && state.value.has_state
-                    && state.value.state_epoch == state_epoch
-            };
-            let unknown_count = set.acceptors.len() - states.iter().filter(is_known).count();
-            if votes.len() + unknown_count >= set.get_certificate_size(log, vote.ballot) {
-                self.history.add_missing_record(&vote.proposal.record)?;
-            }
-        }
-        Ok(())
+        Ok(read_servers)
     }
 
     /// Returns whether the record of `vote` is a successor of this server's head. After a restore, it need not be.
@@ -234,11 +253,66 @@ impl Recovery {
         Ok(is_different)
     }
 
-    /// Fails if the server of `state` has restarted since it answered, because later steps may then have read an older disk.
-    async fn confirm_boot_id(&self, shard: ShardId, state: &State) -> Result<(), Rejection> {
+    /// Fails if the server of `state` has restarted or begun a rebuild since it answered, because later steps may then have
+    /// read an older disk or another history.
+    async fn confirm_state(&self, shard: ShardId, state: &State) -> Result<(), Rejection> {
         let report = self.read_state(shard, state.acceptor, ReadState::GetStatus).await?;
-        (report.boot_id == state.value.boot_id).then_some(()).ok_or(Rejection::Outdated)
+        let is_unchanged = report.boot_id == state.value.boot_id && report.rebuild_epoch == state.value.rebuild_epoch;
+        is_unchanged.then_some(()).ok_or(Rejection::Outdated)
     }
+}
+
+fn find_depth(roster: &Roster, shard: ShardId, state: &State) -> Option<usize> {
+    roster.epochs.find_depth(shard, state.value.state_epoch?)
+}
+
+/// Returns the only acceptor of `epoch` that may rebuild the history. All derive it from the same stopped `states`.
+fn select_rebuilder(
+    roster: &Roster,
+    shard: ShardId,
+    epoch: &Epoch,
+    states: &[State],
+    is_newest: impl Fn(&State) -> bool,
+) -> Option<PeerId> {
+    let set = roster.get_acceptor_set(shard, epoch.first_generation)?;
+    let candidates = states.iter().filter(|state| set.acceptors.contains(&state.acceptor));
+    let rank_state = |state: &&State| (is_newest(state), find_depth(roster, shard, state), state.acceptor);
+    candidates.max_by_key(rank_state).map(|state| state.acceptor)
+}
+
+/// Returns the records that the votes of `states`, which are stopped, may have decided. Those of newer epochs come first.
+///
+/// A save succeeds before its acceptors have its certificate. If another participant supplies a later head, nobody
+/// completes that slot again.
+fn list_voted_records<'a>(
+    roster: &Roster,
+    shard: ShardId,
+    states: &[&'a State],
+) -> Result<Vec<&'a SignedRecord>, Rejection> {
+    let set = roster.get_shard(shard).ok_or(Rejection::Outdated)?.get_acceptor_set();
+    let (mut votes_by_slot, mut records) = (BTreeMap::<_, Vec<&Vote>>::new(), Vec::new());
+    for state in states {
+        let (Some(depth), StateReport { state_epoch, votes, .. }) = (find_depth(roster, shard, state), &state.value)
+        else {
+            continue;
+        };
+        for vote in votes.iter().filter(|vote| roster.get_log_shard(vote.proposal.record.log) == shard) {
+            votes_by_slot.entry((Reverse(depth), *state_epoch, vote.get_position())).or_default().push(vote);
+        }
+    }
+    for ((_, state_epoch, (log, _)), mut votes) in votes_by_slot {
+        let Some(vote) = select_counting_votes(&votes).into_iter().max_by_key(|vote| vote.ballot) else { continue };
+        votes.retain(|other| other.proposal.record == vote.proposal.record);
+        // An acceptor without a state of that epoch may have voted too.
+        let is_known = |state: &&&State| {
+            set.acceptors.contains(&state.acceptor) && state.value.has_state && state.value.state_epoch == state_epoch
+        };
+        let unknown_count = set.acceptors.len() - states.iter().filter(is_known).count();
+        if votes.len() + unknown_count >= set.get_certificate_size(log, vote.ballot) {
+            records.push(&vote.proposal.record);
+        }
+    }
+    Ok(records)
 }
 
 /// Returns the newest epoch of `states` on the branch of `roster`.

@@ -26,7 +26,7 @@ use parking_lot::Mutex;
 pub(super) use self::survey::Planner;
 use self::survey::Survey;
 use super::Recovery;
-use super::catch_up::RETRY_DELAY;
+use super::catch_up::{HAND_BACK_TIMEOUTS, RETRY_DELAY};
 use crate::heads::list_active_acceptors;
 use crate::paxos::acceptor::is_acceptor;
 use crate::paxos::client::STEP_TIMEOUT;
@@ -42,8 +42,6 @@ const REQUEST_BATCH_DELAY: Duration = Duration::from_millis(5);
 const PLANNER_STAGGER: Duration = Duration::from_secs(2);
 /// How long a survey waits for an acceptor that seems to be down, besides the round trips, and for one that is live.
 const ACCEPTOR_TIMEOUTS: RangeInclusive<Duration> = Duration::from_millis(300)..=BATCH_TIMEOUT;
-/// The same for a server that a cold start can do without. If that was not restored, it has newer records.
-pub(super) const HAND_BACK_TIMEOUTS: RangeInclusive<Duration> = Duration::from_secs(2)..=STEP_TIMEOUT;
 /// How often a wait for a server checks that it is still live.
 const LIVENESS_INTERVAL: Duration = Duration::from_millis(100);
 

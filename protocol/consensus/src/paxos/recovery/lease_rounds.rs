@@ -21,7 +21,7 @@ const ROUND_INTERVAL: Duration = Duration::from_secs(2);
 /// A change that this release cannot decode may be a rotation too.
 fn may_rotate_key(vote: &Vote) -> bool {
     let change = RosterChange::from_record(&vote.proposal.record);
-    change.map_or(true, |change| change.is_some_and(|change| change.get_rotation().is_some()))
+    change.map_or(true, |change| change.is_some_and(|change| change.may_raise_key_version()))
 }
 
 impl Recovery {

@@ -14,6 +14,7 @@ mod lease_rounds;
 mod local_epochs;
 mod maintenance;
 mod roster_finalization;
+mod roster_observation;
 mod seals;
 mod sources;
 mod sync;
@@ -36,7 +37,7 @@ use parking_lot::Mutex;
 use self::epoch_follower::EpochFollower;
 use self::epoch_planning::EpochRequests;
 pub use self::roster_finalization::ReadinessSuspension;
-pub use self::sync::{MAX_CONCURRENT_COMPLETIONS, SYNC_BACKOFF};
+pub use self::sync::SYNC_BACKOFF;
 use crate::paxos::CollectionClock;
 use crate::paxos::acceptor::{Acceptor, is_acceptor};
 use crate::paxos::client::AcceptorClient;
@@ -48,6 +49,9 @@ use crate::paxos::messages::epochs::ReadState;
 use crate::paxos::metrics::Metrics;
 use crate::paxos::proposer::Proposer;
 use crate::paxos::reader::LogReader;
+
+/// The most slots of one shard that a task completes at once.
+pub const MAX_CONCURRENT_COMPLETIONS: usize = 64;
 
 /// A cold start omits an absent acceptor only if this many remain.
 const MIN_PARTICIPANT_COUNT: usize = 3;
@@ -95,7 +99,7 @@ impl Recovery {
             learners: Default::default(),
             probes: Default::default(),
             shards_without_quorum: Mutex::default(),
-            collection_clock: CollectionClock::new(reader.clone()),
+            collection_clock: CollectionClock::new(reader.environment.clone(), reader.roster.clone()),
             find_downtime,
             environment,
             roster,

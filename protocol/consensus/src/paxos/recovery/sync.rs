@@ -13,16 +13,14 @@ use meshdrive_core::ids::ShardId;
 use meshdrive_core::record::LogId;
 use meshdrive_core::volumes::Scope;
 
-use super::Recovery;
 use super::transfer::Source;
+use super::{MAX_CONCURRENT_COMPLETIONS, Recovery};
 use crate::paxos::client::STEP_TIMEOUT;
 use crate::paxos::client::batcher::compute_resend_period;
 use crate::paxos::messages::{Rejection, RequiredState, Vote};
 use crate::paxos::quorum::{Group, Round};
 use crate::paxos::retry::Retry;
 
-/// The most slots of one shard that a task completes at once.
-pub const MAX_CONCURRENT_COMPLETIONS: usize = 64;
 /// A sync for attestations waits for this acceptor's catch-ups, at most this long for each server that it has to ask.
 const LINK_SYNC_DELAY_PER_SERVER: Duration = Duration::from_millis(100);
 /// It then waits this long for the tasks of the generations that have just become ready.

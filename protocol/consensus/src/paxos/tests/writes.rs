@@ -50,6 +50,7 @@ pub fn create_entry(context: &BuildContext, author: PeerId, request_id: RequestI
         content: None,
         transaction: None,
         previous_part_version: 0,
+        block_count: 0,
         ancestry: Default::default(),
         manifest: SealedManifest { key_version: context.roster.key_version, ..SealedManifest::default() },
     }

@@ -16,7 +16,7 @@ use meshdrive_metadata::namespace::BaseRule;
 use meshdrive_roster::RosterStore;
 use meshdrive_roster::testing::{create_test_genesis, create_test_spec, derive_grant_seed};
 use meshdrive_simenv::{FakeSigner, Simulation};
-use meshdrive_store::{ChunkStore, ChunkStoreOptions};
+use meshdrive_store::{PackStore, PackStoreOptions};
 
 use super::*;
 use crate::Services;
@@ -33,9 +33,9 @@ pub(super) fn start_servers(simulation: &Simulation, directory: &Path) -> anyhow
     let start_server = |peer: PeerId| {
         let environment = simulation.start_peer(peer);
         let roster = RosterStore::start(environment.clone(), &genesis, derive_grant_seed(peer))?;
-        let options = ChunkStoreOptions { cache_quota: 1 << 30, memory_cache_bytes: 0 };
+        let options = PackStoreOptions { cache_quota: 1 << 30, memory_cache_bytes: 0 };
         let store =
-            ChunkStore::open_synchronous(&directory.join(peer.to_string()), environment.database.clone(), options)?;
+            PackStore::open_synchronous(&directory.join(peer.to_string()), environment.database.clone(), options)?;
         Ok(Services::start(environment, roster, store, |block_service| block_service))
     };
     peers.map(start_server).collect()
@@ -60,7 +60,7 @@ fn mutated_appends_cause_no_panic_and_apply_at_most_once() -> anyhow::Result<()>
         let options = WriteOptions { timeout: TIMEOUT, ..WriteOptions::default() };
         append_text(author, &path, "[", TIMEOUT).await?;
         let write = author.namespace.begin_write(&path, BaseRule::Optional, options).await?;
-        let drive_key = author.namespace.get_drive_key(1)?;
+        let drive_key = author.namespace.get_manifest_key(meshdrive_core::ids::DirectoryId::ROOT, 1)?;
         let seal_request = |file_key, request_id| {
             let digest = compute_delegation_digest(author.roster.get_roster().drive_id, file_key, request_id, 1);
             let delegation = author.environment.signer.sign(&digest);

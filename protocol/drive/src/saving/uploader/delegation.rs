@@ -123,6 +123,9 @@ impl Delegation {
         key_version: KeyVersion,
     ) -> Option<Self> {
         let (environment, topology) = (uploader.block_service.get_environment(), uploader.roster.get_topology());
+        // The server would learn the keys of both trees.
+        let directories = [source.file_key.directory, file_key.directory];
+        directories.iter().all(|&it| topology.roster.find_closed_volume(it).is_none()).then_some(())?;
         let segments = plan_segments(size, source.manifest.size, changed_ranges);
         let unchanged = segments.iter().filter(|segment| segment.is_unchanged);
         let length: u64 = unchanged.map(|segment| segment.range.end - segment.range.start).sum();

@@ -283,7 +283,7 @@ impl Attachments {
             self.fastest_server.filter(|&fastest| fastest != server).and_then(|fastest| self.servers.get(&fastest));
         let is_standby = fastest.is_some_and(|it| it.is_connected && it.feeds.values().any(|feed| feed.is_continuous));
         let (sequence, cursor) = (self.poll_sequence, attachment.cursor);
-        Poll { boot_id, sequence, cursor, watched_trees, may_hold, sync_requests, is_standby }
+        Poll { boot_id, sequence, cursor, watched_trees, may_hold, sync_requests, is_standby, usage_cursor: None }
     }
 
     /// Records a reply whose heads are stored, and returns what the watchers get.

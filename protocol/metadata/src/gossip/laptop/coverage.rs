@@ -21,7 +21,7 @@ const MAX_PARTIAL_LISTINGS: usize = 1024;
 /// The start during which the coverage was current, if any.
 type Mark = Option<BootId>;
 
-pub(super) struct CoverageMarks {
+pub(crate) struct CoverageMarks {
     environment: Environment,
     /// For each listing in progress, the end and the lowest coverage of its pages so far.
     partial_listings: DiskMutex<BTreeMap<DirectoryId, (NameHash, Coverage)>>,

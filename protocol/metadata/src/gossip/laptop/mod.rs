@@ -2,11 +2,11 @@
 
 mod attachments;
 mod catch_up;
-mod coverage;
-mod eviction;
+pub(super) mod coverage;
 mod horizon;
 mod lease_offers;
 mod lookups;
+mod old_listings;
 mod polling;
 mod subscriptions;
 
@@ -26,9 +26,8 @@ use meshdrive_core::volumes::Scope;
 use parking_lot::Mutex;
 
 use self::coverage::CoverageMarks;
-pub use self::eviction::Eviction;
-pub(super) use self::eviction::record_use;
 use self::lookups::LookupClient;
+use self::old_listings::OldListings;
 use self::polling::Poller;
 use crate::gossip::ReadError;
 use crate::gossip::change_feed::ChangeFeed;
@@ -54,6 +53,7 @@ pub(crate) struct LaptopSource {
     marks: Arc<CoverageMarks>,
     poller: Arc<Poller>,
     lookups: Arc<LookupClient>,
+    old_listings: Arc<OldListings>,
     caught_up_scopes: Mutex<BTreeSet<Scope>>,
     /// The most heads that one page may have, so that the link carries it within a read's timeout.
     page_length: AtomicUsize,
@@ -62,11 +62,12 @@ pub(crate) struct LaptopSource {
 impl LaptopSource {
     pub fn start(context: Arc<Context>, feed: Arc<ChangeFeed>, availability: Arc<dyn Availability>) -> Arc<Self> {
         let marks = Arc::new(CoverageMarks::new(context.environment.clone()));
-        let poller = Poller::start(context.clone(), feed, marks.clone());
+        let poller = Poller::start(context.clone(), feed.clone(), marks.clone());
         context.environment.spawn(lease_offers::request_lease_offers(context.clone(), poller.clone()));
         let lookups = LookupClient::new(context.clone(), poller.clone(), marks.clone(), availability);
         let (caught_up_scopes, page_length) = (Mutex::default(), AtomicUsize::new(MAX_PAGE_LENGTH));
-        let source = Arc::new(Self { context, marks, poller, lookups, caught_up_scopes, page_length });
+        let old_listings = OldListings::new(context.clone(), feed, lookups.clone());
+        let source = Arc::new(Self { context, marks, poller, lookups, old_listings, caught_up_scopes, page_length });
         let this = source.clone();
         let tasks = async move { this.context.spawn_scope_tasks(|scope| this.clone().catch_up(scope)).await };
         source.context.environment.spawn(tasks);
@@ -152,7 +153,14 @@ impl LaptopSource {
                 && start_time.is_some_and(|start_time| !self.lookups.has_received_within(now - start_time));
             let is_connected = is_reply_pending.load(Ordering::Relaxed) && !is_silent;
             let may_be_old = read.is_offline() || !(read.is_latest() || is_connected);
-            (coverage.satisfies(read) && may_be_old).then_some(CoveredPage { coverage, end: None })
+            (coverage.satisfies(read) && may_be_old).then_some(())?;
+            // A session that is lost reports its own gap.
+            let has_session =
+                !self.poller.attachments.lock().list_sessions(self.context.get_scope(directory)).is_empty();
+            if has_session && !read.is_offline() {
+                self.old_listings.record_listing(directory);
+            }
+            Some(CoveredPage { coverage, end: None })
         };
         self.retry_request((&[self.context.get_shard(directory)], read), ask_servers, read_mark).await
     }

@@ -21,7 +21,7 @@ use super::attachments::{ATTACHMENT_COUNT, Attachments, Delivery};
 use super::coverage::CoverageMarks;
 use crate::gossip::change_feed::ChangeFeed;
 use crate::gossip::context::Context;
-use crate::gossip::messages::{Coverage, LiveServers, POLL_HOLD_TIME, PollReply, SessionCursor};
+use crate::gossip::messages::{Coverage, LiveServers, POLL_HOLD_TIME, Poll, PollReply, SessionCursor};
 use crate::gossip::scopes::has_quorum;
 
 /// How late a reply may be, besides the round trips.
@@ -145,10 +145,11 @@ impl Poller {
     }
 
     async fn poll_once(&self, server: PeerId) -> Result<(), HeadError> {
-        let Context { environment, liveness, consensus, .. } = &*self.context;
+        let Context { environment, liveness, consensus, reported_usage, .. } = &*self.context;
         let (poll, start, mut reply) = loop {
             let (tree_addition, start) = (self.tree_additions.listen(), consensus.roster_lease.read_clocks());
             let poll = self.attachments.lock().build_poll(server, environment.boot_id, self.feed.list_watched_trees());
+            let poll = Poll { usage_cursor: reported_usage.get_cursor(server), ..poll };
             let hold_time = if poll.may_hold { POLL_HOLD_TIME } else { Duration::ZERO };
             let timeout = hold_time + REPLY_TIMEOUT + liveness.estimate_round_trip(server) * 4;
             if let Either::Left((reply, _)) =
@@ -159,6 +160,9 @@ impl Poller {
         };
         if let Some(offer) = reply.lease_offer {
             consensus.roster_lease.add_offer(server, offer, start);
+        }
+        if let Some(report) = reply.usage.take() {
+            reported_usage.add_report(server, report);
         }
         for &(suspect, remaining_time) in &reply.suspects {
             liveness.suspicions.add_suspect(suspect, remaining_time, environment.get_time());

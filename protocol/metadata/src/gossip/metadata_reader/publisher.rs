@@ -179,7 +179,7 @@ impl EventPublisher {
 
     fn add_backlog(self: &Arc<Self>, file_key: FileKey, mut backlog: Backlog) {
         let environment = &self.metadata_reader.context.environment;
-        if file_key.is_internal() || backlog.is_empty() {
+        if file_key.is_internal() || backlog.is_empty() || self.metadata_reader.context.is_hidden(file_key) {
             return;
         }
         backlog.last_change_time = environment.get_time();
@@ -211,7 +211,8 @@ impl EventPublisher {
                 if let Some(later) = inboxes.get_mut(&file_key).and_then(Option::take) {
                     backlog.append_backlog(later);
                 }
-                if backlog.is_empty() || !self.metadata_reader.feed.has_watchers() {
+                let MetadataReader { context, feed, .. } = &*self.metadata_reader;
+                if backlog.is_empty() || !feed.has_watchers() || context.is_hidden(file_key) {
                     inboxes.remove(&file_key);
                     return;
                 }

@@ -285,7 +285,8 @@ impl LaptopService {
             };
             let _ = environment.run_with_timeout(environment.get_remaining_time(deadline), select_all(listeners)).await;
         }
-        PollReply { lease_offer: consensus.roster_lease.create_offer(start_time), ..reply }
+        let usage = self.context.build_usage_report(&self.sync, reply.cursor, poll.usage_cursor);
+        PollReply { lease_offer: consensus.roster_lease.create_offer(start_time), usage, ..reply }
     }
 
     fn build_reply(&self, session: &Session, required_round: Round, poll: &Poll) -> PollReply {
@@ -324,6 +325,7 @@ impl LaptopService {
             unsynced_shards,
             completed_sync_requests,
             lease_offer: None,
+            usage: None,
         }
     }
 }

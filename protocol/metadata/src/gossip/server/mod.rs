@@ -39,6 +39,7 @@ impl ServerSource {
         let (own_feed, laptops) = (feed.clone(), laptop_service.clone());
         hints.start(move || &own_feed.list_watched_trees() | &laptops.list_watched_trees());
         context.serve_outcomes();
+        context.serve_usage(sync.clone());
         anti_entropy::start_anti_entropy(&context, &hints);
         Arc::new(Self { context, feed, sync, hints, laptop_service })
     }

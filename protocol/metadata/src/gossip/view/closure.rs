@@ -125,7 +125,12 @@ impl<'a> Walk<'a> {
             self.closure.parts.push((file_key, part.clone()));
         }
         let ancestors = part.ancestry.list_logs(file_key.directory).filter(|_| self.has_directories);
-        for (other_key, version) in iterate_other_parts(part).chain(ancestors.into_iter().flatten()) {
+        // The root entry of a volume is final, and may be in a scope that this peer does not reach.
+        let is_in_volume =
+            |(log, _): &(FileKey, Version)| log.directory.get_volume_id() == file_key.directory.get_volume_id();
+        for (other_key, version) in
+            iterate_other_parts(part).chain(ancestors.into_iter().flatten().filter(is_in_volume))
+        {
             self.add_version(other_key, version);
         }
     }

@@ -173,6 +173,7 @@ impl PublishedView {
             if !read.is_offline() || context.has_live_server() {
                 self.fetch_heads(&minimums, step).await.into_iter().for_each(|(lost_key, _)| self.clear_log(lost_key));
             }
+            minimums.keys().for_each(|&file_key| _ = self.replace_minimum(file_key));
             heads = file_keys.iter().map(read_head).collect();
             rows = file_keys.iter().map(|&file_key| self.read_row(file_key)).collect();
         }
@@ -236,19 +237,21 @@ impl PublishedView {
         !self.fetch_heads(&[(file_key, version)].into(), read.limit_wait(&self.context.environment)).await.is_empty()
     }
 
-    /// Returns the held logs of `directory` after `after` and up to `end`, except those that are deleted and not stored.
+    /// Returns the held logs of `directory` after `after` and up to `end`. Those that are known to be deleted, without
+    /// their tombstones, count only with `has_tombstones`.
     pub fn list_held_logs(
         &self,
         directory: DirectoryId,
         after: Option<NameHash>,
         end: Option<NameHash>,
+        has_tombstones: bool,
     ) -> Vec<FileKey> {
         let rows = self.context.environment.database.iterate_prefix::<LogView>(HELD_LOGS, directory.0.into());
         let logs = rows.filter_map(|(key, log)| Some((FileKey::from_bytes(key.try_into().ok()?), log)));
         let is_needed = |(file_key, log): &(FileKey, LogView)| {
             Some(file_key.name_hash) > after
                 && end.is_none_or(|end| file_key.name_hash <= end)
-                && !log.minimum.is_some_and(|minimum| minimum.is_tombstone)
+                && (has_tombstones || !log.minimum.is_some_and(|minimum| minimum.is_tombstone))
         };
         logs.filter(is_needed).map(|(file_key, _)| file_key).collect()
     }

@@ -254,6 +254,19 @@ impl PublishedView {
         Some(held_keys)
     }
 
+    /// Publishes the version of a log's minimum, if its head has that as a committed intent.
+    fn replace_minimum(&self, file_key: FileKey) -> Option<()> {
+        let (mut snapshots, mut batch) = (self.snapshots.lock(), WriteBatch::default());
+        let (mut log, head) = (self.read_row(file_key)?, self.context.heads.get_head(LogId::File(file_key))?);
+        let version = log.minimum?.version;
+        let entry = self.intents.get_decided_entry(&head).filter(|entry| entry.version == version)?;
+        snapshots.record_change(file_key, || self.build_snapshot_entry(file_key, log.clone()));
+        log.raise_entry(entry);
+        self.write_log(file_key, log, (Some(&head), Some(&head)), &mut batch);
+        self.context.environment.database.write(batch);
+        Some(())
+    }
+
     /// Publishes the head of `file_key`, and those that have waited for it, as far as the stored records allow.
     pub fn publish_stored(&self, file_key: FileKey) {
         let (mut unvisited, mut step_count) = (vec![file_key], 0);

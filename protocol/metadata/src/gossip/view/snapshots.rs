@@ -11,7 +11,7 @@ use meshdrive_core::ids::{DirectoryId, FileKey, NameHash, Version};
 use meshdrive_core::record::Lease;
 
 use super::{Basis, HELD_LOGS, LogView, PublishedView};
-use crate::gossip::visibility_filter::read_watermark_version;
+use crate::gossip::watermarks::read_watermark_version;
 
 /// The most replaced entries in all directories, about 10 MB. Beyond that, the oldest snapshots end.
 const MAX_CHANGE_COUNT: usize = 16_384;

@@ -9,7 +9,6 @@ mod pinned_versions;
 mod pinned_view;
 mod returned_parts;
 mod transactions;
-mod watermarks;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -24,13 +23,12 @@ use meshdrive_core::ids::{FileKey, TransactionId, Version};
 use self::listing_overrides::ListingOverrides;
 pub(crate) use self::listing_overrides::Overrides;
 use self::transactions::Readiness;
-use self::watermarks::{ReadWatermark, ReadWatermarks};
-pub(crate) use self::watermarks::{WATERMARKS, read_watermark_version};
 use crate::gossip::Visibility;
 use crate::gossip::context::Context;
 use crate::gossip::messages::Coverage;
 use crate::gossip::policy::{DEPENDENCY_TIMEOUT, Read};
 use crate::gossip::view::{PublishedView, Selection, SnapshotEntry};
+use crate::gossip::watermarks::{ReadWatermark, ReadWatermarks};
 
 /// Indexes into the result of [`VisibilityFilter::rank_choices`].
 const PREFERRED: usize = 0;
@@ -101,7 +99,7 @@ pub(crate) struct VisibilityFilter {
     context: Arc<Context>,
     view: Arc<PublishedView>,
     availability: Arc<dyn Availability>,
-    watermarks: ReadWatermarks,
+    pub(super) watermarks: ReadWatermarks,
     /// Serializes the updates of pinned versions.
     pinned_lock: DiskMutex<()>,
     pub overrides: DiskMutex<ListingOverrides>,
@@ -398,9 +396,11 @@ impl VisibilityFilter {
             availabilities =
                 self.availability.check_contents(&contents, timeout.min(DEPENDENCY_TIMEOUT)).await.into_iter();
         }
-        let check_entry = |(_, entry): &(FileKey, &Entry)| {
+        let check_entry = |&(file_key, entry): &(FileKey, &Entry)| {
             let is_available = entry.content.is_none() || availabilities.next() == Some(true);
-            self.context.roster.get_drive_key(entry.manifest.key_version).ok_or(Blocker::Key)?;
+            if self.context.roster.get_manifest_key(file_key.directory, entry.manifest.key_version).is_none() {
+                self.context.describe_volume_root(file_key, entry).ok_or(Blocker::Key)?;
+            }
             is_available.then_some(()).ok_or(Blocker::Content)
         };
         versions.iter().map(check_entry).collect()

@@ -13,7 +13,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::gossip::policy::Read;
 use crate::gossip::visibility_filter::VisibilityFilter;
-use crate::gossip::{MetadataReader, ReadPolicy};
 
 /// Maps a file key to its [`PinnedVersion`], and the keys of its [`MoveMark`]s to versions of tombstones.
 const PINNED_VERSIONS: Table = Table(79);
@@ -77,7 +76,7 @@ impl VisibilityFilter {
     }
 
     /// Records that a client sees `entry`, if that is a tombstone.
-    pub(super) fn record_shown_tombstone(&self, file_key: FileKey, entry: &Entry) {
+    pub fn record_shown_tombstone(&self, file_key: FileKey, entry: &Entry) {
         if entry.kind != EntryKind::Tombstone {
             return;
         }
@@ -100,7 +99,7 @@ impl VisibilityFilter {
     }
 
     /// Returns the pinned version of `file_key`, if `read` may get it in place of a newer one.
-    pub(super) fn find_permitted_pinned_entry(&self, file_key: FileKey, read: Read) -> Option<Entry> {
+    pub fn find_permitted_pinned_entry(&self, file_key: FileKey, read: Read) -> Option<Entry> {
         let PinnedVersion { entry, delivered_version } =
             read.permits_pins().then(|| self.read_pinned_version(file_key))??;
         (entry.version >= delivered_version.max(read.policy.min_version) && !self.has_left_pin(file_key, entry.version))
@@ -124,7 +123,7 @@ impl VisibilityFilter {
     }
 
     /// Returns the newest part of each log that `entries` depend on, unless it is settled.
-    pub(super) fn list_unsettled_parts<'a>(
+    pub fn list_unsettled_parts<'a>(
         &self,
         entries: impl IntoIterator<Item = (FileKey, &'a Entry)>,
     ) -> BTreeMap<FileKey, Version> {
@@ -257,32 +256,7 @@ impl VisibilityFilter {
         }
         self.raise_delivered_version(file_key, entry.version);
     }
-}
 
-impl MetadataReader {
-    /// Returns the pinned version of `file_key`, if a read with `policy` may get it in place of a newer one.
-    pub fn find_permitted_pinned_entry(&self, file_key: FileKey, policy: ReadPolicy) -> Option<Entry> {
-        self.visibility_filter.find_permitted_pinned_entry(file_key, Read::begin(&self.context.environment, policy))
-    }
-
-    /// Returns the versions that the transaction of `entry` adds to other logs, as far as this peer stores its primary.
-    pub fn list_other_parts(&self, file_key: FileKey, entry: &Entry) -> Vec<(FileKey, Version)> {
-        self.visibility_filter.list_other_parts(file_key, entry)
-    }
-
-    /// Returns the parts of other files that `entry` depends on, and that a pin must record together with it.
-    pub fn list_unsettled_parts(&self, file_key: FileKey, entry: &Entry) -> Vec<(FileKey, Version)> {
-        let parts = self.visibility_filter.list_unsettled_parts([(file_key, entry)]);
-        parts.into_iter().filter(|&(part_key, _)| part_key != file_key).collect()
-    }
-
-    /// Returns the entry at the read watermark of `file_key`, if it is known.
-    pub fn get_returned_entry(&self, file_key: FileKey) -> Option<Entry> {
-        self.visibility_filter.watermarks.get_watermark(file_key).entry
-    }
-
-    /// Records that the tombstone `version` has moved the pinned version of `file_key` out of its pin. Reads get that
-    /// version again only as the predecessor of a new file under the name, unless a client has seen the move.
     pub fn record_departure(&self, file_key: FileKey, version: Version) {
         self.context.environment.database.put_value(
             PINNED_VERSIONS,
@@ -291,20 +265,8 @@ impl MetadataReader {
         );
     }
 
-    /// Records that a client gets the event of `entry`.
-    pub fn record_event(&self, file_key: FileKey, entry: &Entry) {
-        self.visibility_filter.record_returned(file_key, entry);
-        self.visibility_filter.record_shown_tombstone(file_key, entry);
-    }
-
-    /// Makes the next [`MetadataReader::sync_watermarks`] cover all rows that have been written so far.
-    pub fn require_sync(&self) {
-        self.visibility_filter.watermarks.require_sync();
-    }
-
-    /// Returns the version of `file_key` that a pin keeps, and whether no client has got a newer one.
     pub fn get_pinned_version(&self, file_key: FileKey) -> Option<(Entry, bool)> {
-        let PinnedVersion { entry, delivered_version } = self.visibility_filter.read_pinned_version(file_key)?;
+        let PinnedVersion { entry, delivered_version } = self.read_pinned_version(file_key)?;
         let is_permitted = entry.version >= delivered_version;
         Some((entry, is_permitted))
     }

@@ -8,10 +8,10 @@ use meshdrive_core::ids::{FileKey, Version};
 use meshdrive_core::record::LogId;
 
 use super::VisibilityFilter;
-use super::watermarks::ReadWatermark;
 use crate::gossip::messages::Coverage;
 use crate::gossip::policy::Read;
 use crate::gossip::view::{get_highest_version, iterate_other_parts};
+use crate::gossip::watermarks::ReadWatermark;
 
 /// Maps a file key to the version up to which all of its transactions have raised the read watermarks of their parts.
 const RETURNED_PART_VERSIONS: Table = Table(45);

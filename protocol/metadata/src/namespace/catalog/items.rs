@@ -119,7 +119,8 @@ impl Catalog {
 
     /// Returns `None` if `path` has never had an entry, or a directory above it was moved away.
     pub(super) fn find_target(&self, path: &DrivePath) -> DriveResult<Option<Target>> {
-        let (naming_key, directories) = (self.namespace.get_naming_key()?, vec![DirectoryId::ROOT]);
+        let naming_key = self.namespace.get_naming_key(self.namespace.find_top_directory(path))?;
+        let directories = vec![DirectoryId::ROOT];
         let mut target = Target { path: DrivePath::ROOT, item: None, directories, is_current: true, links: Vec::new() };
         let mut names = path.iterate_names();
         // The catalog of a home's server lacks the root entry.

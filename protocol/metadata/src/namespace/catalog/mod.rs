@@ -4,8 +4,10 @@
 //! docs/design/catalog.md describes it.
 
 mod changes;
+mod closed_volumes;
 mod collection;
 mod items;
+mod merging;
 mod requests;
 mod scopes;
 mod search;

@@ -6,20 +6,21 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use meshdrive_core::environment::{Method, Priority, Request};
-use meshdrive_core::ids::{FileKey, PeerId, RosterVersion, Version};
+use meshdrive_core::ids::{DirectoryId, FileKey, PeerId, RosterVersion, Version, VolumeId};
 use meshdrive_core::interface::{
-    ChangeFilter, ChangeList, DriveError, DriveResult, FileKind, NameFilter, PageRequest, SearchResult, TreeUsage,
+    ChangeFilter, ChangeList, DriveError, DriveResult, FileKind, NameFilter, SearchResult, TreeUsage,
 };
 use meshdrive_core::liveness::Liveness;
 use meshdrive_core::path::DrivePath;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use tokio::sync::MutexGuard;
 
-use super::search::build_cursor_error;
+use super::scopes::OmittedHomes;
 use super::{CATALOG_SERVER_COUNT, Catalog};
 use crate::namespace::Namespace;
 use crate::namespace::errors::{build_conflict, build_not_found, convert_read_error};
-use crate::namespace::reads::{BoundCursor, MAX_PAGE_LENGTH, parse_page_request};
+use crate::namespace::reads::{BoundCursor, MAX_PAGE_LENGTH};
 
 /// The versions that a server reads from the acceptors at once, for one page.
 pub(super) const MAX_CONCURRENT_READS: usize = 256;
@@ -35,7 +36,7 @@ const MAX_ANSWER_BYTES: usize = 16 << 20;
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Names a server, and the token of a scan that it has suspended.
-type SearchCursor = BoundCursor<u32, u64>;
+pub(super) type SearchCursor = BoundCursor<u32, u64>;
 
 #[derive(Serialize, Deserialize)]
 enum Query {
@@ -106,19 +107,19 @@ fn decode_answer<T: DeserializeOwned>(frame: &[u8]) -> Option<T> {
 }
 
 impl Catalog {
-    /// Returns one page of the entries below the directory `path` that match `filter`.
-    pub async fn search_names(
+    /// Returns the next `limit` matches of `filter` that one catalog has below `path`. `cursor` has a peer and its token.
+    pub(super) async fn search_catalog(
         &self,
         path: &DrivePath,
-        (filter, has_deleted): (NameFilter, bool),
-        page: &PageRequest,
+        (filter, has_deleted): (&NameFilter, bool),
+        (mut cursor, limit): (Option<(PeerId, u64)>, usize),
         timeout: Duration,
     ) -> DriveResult<SearchResult> {
-        let ((mut cursor, limit), mut entries) = (parse_page_request::<SearchCursor>(page)?, Vec::new());
+        let mut entries = Vec::new();
         // A first page begins again if the server that has its snapshot fails.
         let mut restart_count = if cursor.is_none() { CATALOG_SERVER_COUNT } else { 0 };
         loop {
-            let (server, token) = cursor.map(|cursor| (PeerId(cursor.id), cursor.position)).unzip();
+            let (server, token) = cursor.unzip();
             let query = Query::Names { filter: filter.clone(), has_deleted, token, limit: limit - entries.len() };
             let servers = server.map_or_else(|| self.list_servers(path), |server| vec![server]);
             let request = QueryCatalog { path: path.clone(), query, timeout };
@@ -131,23 +132,23 @@ impl Catalog {
                 result => result?,
             };
             entries.extend(part.entries.drain(..).filter(|listed| filter.matches_entry(listed)));
-            cursor = part.next_cursor.as_ref().and_then(|next_cursor| next_cursor.parse().ok());
+            let next_cursor = part.next_cursor.as_ref().and_then(|text| text.parse::<SearchCursor>().ok());
+            cursor = next_cursor.map(|cursor| (PeerId(cursor.id), cursor.position));
             if cursor.is_none() || entries.len() >= limit {
                 return Ok(SearchResult { entries, ..part });
             }
         }
     }
 
-    /// Returns the newest `limit` versions below the directory `path` that match `filter`.
-    pub async fn list_changes(
+    /// Returns the newest `limit` matches of `filter` that one catalog has below `path`.
+    pub(super) async fn list_catalog_changes(
         &self,
         path: &DrivePath,
         mut filter: ChangeFilter,
         limit: usize,
         timeout: Duration,
     ) -> DriveResult<ChangeList> {
-        let (limit, mut versions) = (limit.clamp(1, MAX_PAGE_LENGTH), Vec::new());
-        let mut omitted_volumes = BTreeSet::new();
+        let (mut versions, mut omitted_volumes) = (Vec::new(), BTreeSet::new());
         loop {
             let query = Query::Changes { filter: filter.clone(), limit: limit - versions.len() };
             let mut part: ChangeList =
@@ -163,8 +164,8 @@ impl Catalog {
         }
     }
 
-    /// Returns the totals of the file or tree at `path`.
-    pub async fn get_usage(&self, path: &DrivePath, timeout: Duration) -> DriveResult<TreeUsage> {
+    /// Returns the totals that one catalog has of `path`.
+    pub(super) async fn get_catalog_usage(&self, path: &DrivePath, timeout: Duration) -> DriveResult<TreeUsage> {
         let environment = &self.namespace.environment;
         let request = QueryCatalog { path: path.clone(), query: Query::Usage, timeout };
         let deadline = environment.get_time().saturating_add(timeout);
@@ -189,6 +190,15 @@ impl Catalog {
     ) -> DriveResult<T> {
         let Namespace { environment, roster, metadata_reader, .. } = &*self.namespace;
         let (liveness, timeout) = (&*metadata_reader.context.liveness, request.timeout);
+        self.namespace.check_read_access(self.namespace.find_top_directory(&request.path))?;
+        if let Some(volume) = self.find_closed_volume(&request.path) {
+            let CatalogReply { answer, shown, .. } = Box::pin(self.answer_own_query(volume, request)).await?;
+            metadata_reader
+                .record_shown_versions(shown.named, shown.omitted, timeout)
+                .await
+                .map_err(convert_read_error)?;
+            return decode_answer(&answer).ok_or_else(|| DriveError::Unavailable("the answer is too long".to_owned()));
+        }
         let names = self.namespace.list_peer_names(servers.iter().copied()).join(", ");
         let mut error = DriveError::Unavailable(format!("no server that has the catalog is reachable: {names}"));
         servers.sort_by_cached_key(|&server| (server != environment.peer_id, roster.estimate_round_trip_time(server)));
@@ -218,7 +228,8 @@ impl Catalog {
                     }
                 };
             let newest = roster.fetch_version(roster_version, server, timeout).await;
-            self.namespace.get_drive_key(newest.map_err(|cause| describe_failure(&cause))?.key_version)?;
+            self.namespace
+                .get_manifest_key(DirectoryId::ROOT, newest.map_err(|cause| describe_failure(&cause))?.key_version)?;
             let answer = decode_answer(&answer).ok_or_else(|| describe_failure(&"its reply is malformed"))?;
             metadata_reader
                 .record_shown_versions(shown.named, shown.omitted, timeout)
@@ -235,6 +246,17 @@ impl Catalog {
         });
     }
 
+    async fn answer_own_query(&self, volume: VolumeId, request: &QueryCatalog) -> DriveResult<CatalogReply> {
+        let _permit = self.query_permits.try_acquire();
+        let _permit =
+            _permit.map_err(|_| DriveError::Overloaded("this peer has too many queries of trees".to_owned()))?;
+        let guard = self.table_lock.lock().await;
+        if !matches!(request.query, Query::Names { token: Some(_), .. }) {
+            self.index_volume(volume, request.timeout).await?;
+        }
+        self.scan_tables(request, OmittedHomes::new(), guard).await
+    }
+
     async fn answer_query(&self, sender: PeerId, request: QueryCatalog) -> DriveResult<CatalogReply> {
         let Namespace { environment, roster, .. } = &*self.namespace;
         let (QueryCatalog { path, query, .. }, timeout) = (&request, request.timeout.min(MAX_STEP_TIMEOUT));
@@ -249,6 +271,23 @@ impl Catalog {
         self.check_tables(path)?;
         let omitted =
             if token.is_none() { self.update_scopes(path, homes, timeout).await? } else { Default::default() };
+        let reply = self.scan_tables(&request, omitted, guard).await;
+        // The sync may have brought the sender's removal, and names that were saved after it.
+        match roster.get_roster().may_read(sender, DirectoryId::ROOT) && self.find_closed_volume(path).is_none() {
+            true => reply,
+            false => Err(DriveError::Forbidden("this peer was removed from the drive, or has no access".to_owned())),
+        }
+    }
+
+    /// Answers `request` from the updated tables, whose lock is `guard`.
+    async fn scan_tables(
+        &self,
+        request: &QueryCatalog,
+        omitted: OmittedHomes,
+        guard: MutexGuard<'_, ()>,
+    ) -> DriveResult<CatalogReply> {
+        let Namespace { environment, roster, .. } = &*self.namespace;
+        let (QueryCatalog { path, query, .. }, timeout) = (request, request.timeout.min(MAX_STEP_TIMEOUT));
         let find_root = || self.find_target(path)?.ok_or_else(|| build_not_found(path, None));
         let find_directory = |has_deleted: bool| match find_root()? {
             root if !root.is_current && !has_deleted => Err(build_not_found(path, None)),
@@ -285,11 +324,10 @@ impl Catalog {
                 encode_answer(&self.describe_changes(changes, &omitted, timeout).await?)
             }
         };
-        // The sync may have brought the sender's removal, and names that were saved after it.
-        let roster = roster.get_roster();
-        match roster.get_peer(sender).is_some_and(|peer| peer.removed_at.is_none()) {
-            true => Ok(CatalogReply { answer, shown, roster_version: roster.version }),
-            false => Err(DriveError::Forbidden("this peer was removed from the drive".to_owned())),
-        }
+        Ok(CatalogReply { answer, shown, roster_version: roster.get_roster().version })
     }
+}
+
+pub(super) fn build_cursor_error() -> DriveError {
+    DriveError::PathConflict("the snapshot of the search's earlier pages is lost; search again".to_owned())
 }

@@ -19,21 +19,25 @@ pub(super) type OmittedHomes = BTreeSet<VolumeId>;
 
 /// Returns the servers whose catalogs have the home of `volume`, so that its site needs no other.
 fn list_home_servers<'a>(roster: &'a Roster, volume: &Volume) -> &'a [PeerId] {
-    let row = volume.home.filter(|_| !volume.is_deleted).and_then(|home| roster.get_shard(home.shard));
+    let row =
+        volume.home.filter(|_| !volume.is_deleted && !volume.is_closed()).and_then(|home| roster.get_shard(home.shard));
     let acceptors = row.map_or(&[][..], |row| &row.get_acceptor_set().acceptors);
     &acceptors[..acceptors.len().min(CATALOG_SERVER_COUNT)]
 }
 
 /// Returns the root directories in `scope`. None has a subtree row of another below it.
 pub(super) fn list_root_directories(roster: &Roster, scope: Scope) -> Vec<DirectoryId> {
-    let volumes = roster.volumes.list_rows().iter().filter(|volume| volume.get_scope() == scope);
+    let volumes = roster.volumes.list_rows().iter().filter(|volume| volume.get_scope() == scope && !volume.is_closed());
     let drive_root = (scope == Scope::HashShards).then_some(DirectoryId::ROOT);
     drive_root.into_iter().chain(volumes.map(|volume| DirectoryId::for_volume_root(volume.id))).collect()
 }
 
 impl Catalog {
-    /// Returns the servers whose catalogs have `path`.
+    /// Returns the peers whose catalogs have `path`.
     pub(super) fn list_servers(&self, path: &DrivePath) -> Vec<PeerId> {
+        if self.find_closed_volume(path).is_some() {
+            return vec![self.namespace.environment.peer_id];
+        }
         let (roster, volume) = (self.namespace.roster.get_roster(), self.namespace.find_volume(path));
         let mut servers = BTreeSet::from_iter(self.namespace.metadata_reader.list_top_servers(CATALOG_SERVER_COUNT));
         servers.extend(volume.iter().flat_map(|volume| list_home_servers(&roster, volume)));
@@ -69,7 +73,11 @@ impl Catalog {
     /// Returns the homes below `path`.
     fn list_homes(&self, path: &DrivePath) -> Vec<Volume> {
         let roster = self.namespace.roster.get_roster();
-        roster.iterate_volumes().filter(|volume| path.is_root() && volume.home.is_some()).cloned().collect()
+        roster
+            .iterate_volumes()
+            .filter(|volume| path.is_root() && volume.home.is_some() && !volume.is_closed())
+            .cloned()
+            .collect()
     }
 
     /// Syncs the scope of `path`, and the homes below it. Returns those homes that have succeeded.
@@ -108,7 +116,11 @@ impl Catalog {
 
     /// Returns whether an answer without the homes in `omitted` has the entries of `directory`.
     pub(super) fn is_included(&self, directory: DirectoryId, omitted: &OmittedHomes) -> bool {
-        !self.is_deleted_volume(directory) && directory.get_volume_id().is_none_or(|id| !omitted.contains(&id))
+        let is_closed =
+            directory.is_volume_root() && self.namespace.roster.get_roster().find_closed_volume(directory).is_some();
+        !is_closed
+            && !self.is_deleted_volume(directory)
+            && directory.get_volume_id().is_none_or(|id| !omitted.contains(&id))
     }
 
     pub(super) fn list_volume_paths(&self, omitted: &OmittedHomes) -> Vec<DrivePath> {

@@ -6,12 +6,12 @@ use std::time::Duration;
 use futures::{StreamExt, TryStreamExt, stream};
 use meshdrive_core::environment::MonotonicTime;
 use meshdrive_core::ids::{DirectoryId, FileKey, NameHash, Version};
-use meshdrive_core::interface::{DriveError, DriveResult, NameFilter, SearchResult, TreeEntry};
+use meshdrive_core::interface::{DriveResult, NameFilter, SearchResult, TreeEntry};
 use meshdrive_core::path::{DrivePath, fold_name};
 
 use super::Catalog;
 use super::items::{FIRST_HASH, Item, Target, get_next_hash};
-use super::requests::{MAX_CONCURRENT_READS, ShownVersions};
+use super::requests::{MAX_CONCURRENT_READS, ShownVersions, build_cursor_error};
 use super::scopes::OmittedHomes;
 
 /// A page ends after this many deleted names that match. Each takes 34 bytes of the reply.
@@ -55,10 +55,6 @@ impl Level {
         let folded_prefix = if path.is_root() { String::new() } else { path.fold() + "/" };
         Self { path, folded_prefix, links, directories, items: VecDeque::new(), next_hash: Some(FIRST_HASH) }
     }
-}
-
-pub(super) fn build_cursor_error() -> DriveError {
-    DriveError::PathConflict("the snapshot of the search's earlier pages is lost; search again".to_owned())
 }
 
 impl Catalog {

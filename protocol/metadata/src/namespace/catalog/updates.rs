@@ -71,7 +71,7 @@ impl Catalog {
             let logs = self.namespace.metadata_reader.view.read_changed_logs(scope, after.as_deref(), MAX_CUT_LENGTH);
             let row_count = logs.iter().map(|log| log.queued.row_keys.len()).sum();
             after = logs.last().and_then(|log| log.queued.row_keys.last().cloned());
-            let cut_result = self.apply_logs(&logs, timeout).await;
+            let cut_result = self.apply_logs(&self.discard_closed_logs(logs), timeout).await;
             result = result.and_then(|cut_count| cut_result.map(|()| cut_count + 1));
             if row_count < MAX_CUT_LENGTH {
                 return result;
@@ -80,8 +80,22 @@ impl Catalog {
         }
     }
 
+    /// Takes those of `logs` that are in closed volumes, or have their root entries, out of the queue, and returns the others.
+    fn discard_closed_logs(&self, mut logs: Vec<ChangedLog>) -> Vec<ChangedLog> {
+        let (roster, mut batch) = (self.namespace.roster.get_roster(), WriteBatch::default());
+        for log in
+            logs.extract_if(.., |log| roster.find_closed_volume(roster.get_governing_directory(log.file_key)).is_some())
+        {
+            log.queued.row_keys.into_iter().for_each(|key| batch.delete(QUEUED_CHANGES, key));
+        }
+        if !batch.changes.is_empty() {
+            self.get_database().write(batch);
+        }
+        logs
+    }
+
     /// `logs` are in ascending order.
-    async fn apply_logs(&self, logs: &[ChangedLog], timeout: Duration) -> DriveResult<()> {
+    pub(super) async fn apply_logs(&self, logs: &[ChangedLog], timeout: Duration) -> DriveResult<()> {
         // Each page is under its key, with a flag that says whether it has changed.
         let mut pages = BTreeMap::<FileKey, (BTreeMap<NameHash, Item>, bool)>::new();
         let mut folds = Vec::new();

@@ -14,7 +14,7 @@ use super::subtrees::Subtree;
 use crate::namespace::reads::MAX_PAGE_LENGTH;
 
 /// Returns the parts of `usages` that are not empty, the largest first.
-fn sort_usages(usages: BTreeMap<String, Usage>, keeps_empty: impl Fn(&str) -> bool) -> Vec<NamedUsage> {
+pub(super) fn sort_usages(usages: BTreeMap<String, Usage>, keeps_empty: impl Fn(&str) -> bool) -> Vec<NamedUsage> {
     let usages = usages.into_iter().filter(|(name, usage)| *usage != Usage::default() || keeps_empty(name));
     let mut usages = Vec::from_iter(usages.map(|(name, usage)| NamedUsage { name, usage }));
     usages.sort_by_cached_key(|NamedUsage { usage, .. }| {

@@ -12,7 +12,7 @@ use meshdrive_core::roster::Role;
 
 use crate::namespace::confirmed_paths::{ConfirmedPath, build_moved_error, build_resolution_timeout};
 use crate::namespace::errors::{build_conflict, build_not_found};
-use crate::namespace::moved_retries::PathStatus;
+use crate::namespace::path_status::PathStatus;
 use crate::namespace::resolution::{Directory, Location, split_path};
 use crate::namespace::writes::Probe;
 use crate::namespace::writes::operations::Operation;
@@ -245,11 +245,11 @@ impl Namespace {
     }
 
     /// Waits until an admin has repeated or dismissed the removals that this peer knows a restore to have undone.
-    async fn wait_for_undone_removals(&self, timeout: Duration) -> DriveResult<()> {
+    pub(crate) async fn wait_for_undone_removals(&self, is_closed: bool, timeout: Duration) -> DriveResult<()> {
         let deadline = self.environment.get_time().saturating_add(timeout);
         loop {
             let version = self.roster.get_roster().version;
-            if !self.roster.has_undone_removal() {
+            if !self.roster.has_undone_removal(is_closed) {
                 return Ok(());
             }
             let (timeout, change) =
@@ -264,7 +264,8 @@ impl Namespace {
     /// Refuses a write to `path` that the acceptors would refuse in any state of its log.
     pub(crate) async fn check_write(&self, path: &DrivePath, timeout: Duration) -> DriveResult<()> {
         self.check_writer_role(timeout).await?;
-        self.check_volume_write(path, timeout).await
+        self.check_volume_write(path, timeout).await?;
+        self.check_write_access(path, timeout).await
     }
 
     /// Refuses a reader before it uploads anything. The acceptors enforce the role.
@@ -279,7 +280,7 @@ impl Namespace {
         let roster = self.roster.get_roster();
         let is_enrolled = roster.get_peer(self.environment.peer_id).is_some();
         match roster.get_role_at(self.environment.peer_id, roster.version) {
-            Some(Role::Writer | Role::Admin) => self.wait_for_undone_removals(timeout).await,
+            Some(Role::Writer | Role::Admin) => self.wait_for_undone_removals(false, timeout).await,
             Some(Role::Reader) => Err(DriveError::Forbidden("this peer's member has the reader role".to_owned())),
             None if is_enrolled => Err(DriveError::Forbidden("this peer was removed from the drive".to_owned())),
             None => Err(DriveError::CatchingUp("this peer has not fetched its own enrolment yet".to_owned())),

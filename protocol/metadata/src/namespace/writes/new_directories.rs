@@ -21,7 +21,7 @@ use parking_lot::Mutex;
 
 use crate::namespace::confirmed_paths::ConfirmedPath;
 use crate::namespace::errors::build_conflict;
-use crate::namespace::moved_retries::PathStatus;
+use crate::namespace::path_status::PathStatus;
 use crate::namespace::resolution::{Component, Directory, Location};
 use crate::namespace::writes::locating::DirectoryCreation;
 use crate::namespace::{BaseRule, Namespace, PendingWrite};

@@ -6,7 +6,7 @@
 use std::ops::Range;
 
 use meshdrive_core::codec::{hash_value, truncate_hash};
-use meshdrive_core::entry::{EntryKind, RequestFingerprint};
+use meshdrive_core::entry::{EntryKind, ExtendedAttributes, RequestFingerprint};
 use meshdrive_core::ids::FileKey;
 use meshdrive_core::interface::{DriveError, DriveResult, Etag, WriteMode};
 use meshdrive_core::path::DrivePath;
@@ -70,6 +70,12 @@ pub(crate) enum Operation {
         source: FileKey,
         version: u64,
     },
+    SetExtendedAttributes {
+        modified_ns: Option<i64>,
+        mode: Option<u32>,
+        symlink: Option<bool>,
+        values: ExtendedAttributes,
+    },
 }
 
 impl Operation {
@@ -90,7 +96,9 @@ impl Operation {
                 let primary = parts.first().and_then(|(_, operation)| operation.as_ref());
                 is_transaction && primary.is_none_or(|primary| primary.is_consistent_with(kind, size, false))
             }
-            Self::Move { .. } | Self::SetAttributes { .. } => kind != EntryKind::Tombstone,
+            Self::Move { .. } | Self::SetAttributes { .. } | Self::SetExtendedAttributes { .. } => {
+                kind != EntryKind::Tombstone
+            }
             Self::DeleteFile | Self::RemoveDirectory => kind == EntryKind::Tombstone,
             Self::CreateDirectory => kind == EntryKind::Directory,
         }

@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use meshdrive_core::codec::truncate_hash;
+use meshdrive_core::encryption::SecretKey;
 use meshdrive_core::entry::EntryKind;
 use meshdrive_core::ids::{DirectoryId, FileKey, NameHash, Version};
 use meshdrive_core::interface::{Consistency, DriveError, DriveResult, WriteOptions};
@@ -18,6 +19,8 @@ use crate::namespace::{BaseRule, LogState, Namespace};
 /// The hash contexts of the two logs that a request can have.
 const PROGRESS_LOG: &str = "request notes";
 const DIRECTORY_LOG: &str = "request directories";
+/// No other note begins with it.
+const SEALED_PREFIX: &str = "sealed:";
 
 impl Namespace {
     /// Asks a quorum for the newest note of the request for `path` with the idempotency key in `options`.
@@ -25,7 +28,24 @@ impl Namespace {
         let policy =
             ReadPolicy { visibility: Visibility::Peek, ..ReadPolicy::new(Consistency::Latest, options.timeout) };
         let version = self.read_version(self.locate_notes(PROGRESS_LOG, path, options)?.file_key, policy).await?;
-        Ok(version.map(|version| version.manifest.name))
+        let Some(note) = version.map(|version| version.manifest.name) else { return Ok(None) };
+        let Some(sealed) = note.strip_prefix(SEALED_PREFIX) else { return Ok(Some(note)) };
+        let open_note =
+            |key: SecretKey| String::from_utf8(key.open_bytes(PROGRESS_LOG, &hex::decode(sealed).ok()?).ok()?).ok();
+        self.derive_note_key(path).and_then(open_note).map(Some).ok_or_else(|| {
+            DriveError::PathConflict(
+                "this peer's volumes have changed since the first call with this idempotency key".into(),
+            )
+        })
+    }
+
+    /// A note of the root directory may name files of closed volumes. Returns a key that needs the keys of all that this
+    /// peer can read, if there are any.
+    fn derive_note_key(&self, path: &DrivePath) -> Option<SecretKey> {
+        let roster = self.roster.get_roster();
+        let volumes = roster.iterate_volumes().filter(|volume| path.is_root() && volume.is_closed());
+        let keys = volumes.filter_map(|volume| self.get_naming_key(DirectoryId::for_volume_root(volume.id)).ok());
+        keys.reduce(|first, second| first.derive_key(PROGRESS_LOG, &second))
     }
 
     /// Adds `note` to that request, unless it already has `number` notes.
@@ -37,6 +57,10 @@ impl Namespace {
         note: &str,
     ) -> DriveResult<()> {
         self.check_writer_role(options.timeout).await?;
+        self.check_write_access(path, options.timeout).await?;
+        let seal_note =
+            |key: SecretKey| format!("{SEALED_PREFIX}{}", hex::encode(key.seal_bytes(PROGRESS_LOG, note.into())));
+        let note = &self.derive_note_key(path).map_or_else(|| note.to_owned(), seal_note);
         self.add_note(self.locate_notes(PROGRESS_LOG, path, options)?.file_key, number, note, options.timeout).await
     }
 
@@ -97,8 +121,8 @@ impl Namespace {
 
     fn locate_notes(&self, kind: &'static str, path: &DrivePath, options: &WriteOptions) -> DriveResult<Location> {
         let member = self.roster.get_roster().get_peer(self.environment.peer_id).map(|peer| peer.member);
-        let hash = self.get_naming_key()?.hash_value(kind, &(member, &options.idempotency_key, path.fold()));
-        let top = self.find_volume(path).map_or(DirectoryId::ROOT, |volume| DirectoryId::for_volume_root(volume.id));
+        let top = self.find_top_directory(path);
+        let hash = self.get_naming_key(top)?.hash_value(kind, &(member, &options.idempotency_key, path.fold()));
         let file_key = FileKey { directory: top.get_internal_directory(), name_hash: NameHash(truncate_hash(hash)) };
         self.check_reachable(file_key)?;
         Ok(locate_internal_log(file_key, path.clone()))

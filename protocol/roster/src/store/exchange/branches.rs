@@ -55,8 +55,10 @@ struct ForkQuery {
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct ForkReport {
     version: RosterVersion,
-    /// The receiver's first record that differs, and the counter of its ballot.
-    fork: Option<(RosterPosition, u64)>,
+    /// The ballot counter of the receiver's last record.
+    counter: u64,
+    /// The receiver's first record that differs.
+    fork: Option<RosterPosition>,
     is_ready: bool,
     /// See [`Branches::has_ready_quorum`].
     has_ready_quorum: bool,
@@ -67,7 +69,7 @@ impl Request for ForkQuery {
     type Reply = ForkReport;
 }
 
-/// The acceptors that have one record in a slot, and the highest ballot counter of its certificates.
+/// The acceptors that have one record in a slot, and the highest ballot counter of their last records.
 #[derive(Default)]
 struct Holders {
     acceptors: Vec<PeerId>,
@@ -77,9 +79,8 @@ struct Holders {
 /// Groups `reports` by their first record that differs from the sender's.
 fn group_forks(reports: &BTreeMap<PeerId, ForkReport>) -> BTreeMap<(RosterVersion, u64), Holders> {
     let mut forks = BTreeMap::<_, Holders>::new();
-    for (&acceptor, (position, counter)) in
-        reports.iter().filter_map(|(acceptor, report)| Some((acceptor, report.fork?)))
-    {
+    for (&acceptor, &ForkReport { fork, counter, .. }) in reports {
+        let Some(position) = fork else { continue };
         let holders = forks.entry((position.version, position.record_id)).or_default();
         holders.acceptors.push(acceptor);
         holders.counter = holders.counter.max(counter);
@@ -156,17 +157,16 @@ impl RosterStore {
         let fork = positions.find(|&(version, &record_id)| {
             roster.contradicts(RosterPosition { version, record_id, local_epoch_digest: 0 })
         });
-        let describe_record = |(version, _): (RosterVersion, _)| {
-            let record_id = roster.record_ids[version as usize - 1];
-            Some((
-                RosterPosition { version, record_id, local_epoch_digest: 0 },
-                self.get_record(version)?.ballot.counter,
-            ))
+        let get_position = |(version, _): (RosterVersion, _)| RosterPosition {
+            version,
+            record_id: roster.record_ids[version as usize - 1],
+            local_epoch_digest: 0,
         };
         let branches = &self.exchange.branches;
         ForkReport {
             version: roster.version,
-            fork: fork.and_then(describe_record),
+            counter: self.get_record(roster.version).map_or(0, |record| record.ballot.counter),
+            fork: fork.map(get_position),
             is_ready: branches.readiness_probe.get().is_some_and(|is_ready| is_ready()),
             has_ready_quorum: branches.has_ready_quorum.load(Ordering::Relaxed),
         }
@@ -233,16 +233,16 @@ impl RosterStore {
     /// Chooses among the records of the first slot in which the acceptors differ, of which no quorum has another.
     ///
     /// If no quorum has this peer's record either, half of the acceptors have gone back to backups, and any choice may undo
-    /// saves. It then prefers the record with the most holders, and among those the last one to be decided.
+    /// saves. It then prefers the record with the most holders, and among those the one whose branch was last extended.
     fn break_tie(&self, reports: &BTreeMap<PeerId, ForkReport>) -> Option<(RosterVersion, Holders)> {
         let mut forks = group_forks(reports);
         let version = forks.keys().next()?.0;
         forks.retain(|&(slot, _), _| slot == version);
         // An acceptor without a record in that slot is about to take one.
         reports.values().all(|report| report.version >= version).then_some(())?;
-        let own_count = reports.len() - forks.values().map(|holders| holders.acceptors.len()).sum::<usize>();
+        let own_reports = reports.values().filter(|report| report.fork.is_none_or(|fork| fork.version > version));
         let get_rank = |holders: &Holders| (holders.acceptors.len(), holders.counter);
-        let own_rank = (own_count, self.get_record(version)?.ballot.counter);
+        let own_rank = (own_reports.clone().count(), own_reports.map(|report| report.counter).max()?);
         Some((version, forks.into_values().max_by_key(get_rank).filter(|holders| get_rank(holders) > own_rank)?))
     }
 

@@ -193,7 +193,7 @@ fn a_clean_status_needs_the_replicas_of_every_version_that_was_seen() {
             end: now,
             peer: "laptop".to_owned(),
             changes,
-            writers: Default::default(),
+            ..DiskCheck::default()
         }));
         record.assert_violations(expected);
     }

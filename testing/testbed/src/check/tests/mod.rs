@@ -1,9 +1,12 @@
 //! Each test plants one violation in a valid record, or adds behaviour that looks suspicious but is allowed.
 
+mod access;
 mod additional;
 mod builder;
 mod directories;
 mod events;
+mod homes;
+mod placement;
 mod swaps;
 
 use std::time::Duration;
@@ -68,7 +71,7 @@ fn a_retry_may_pass_through_a_replica() {
 fn add_stored_writers(record: &mut RecordBuilder, peer_ids: &[u32]) {
     let writers = (1..).map(|version| format!("etag-{version}")).zip(peer_ids.iter().copied()).collect();
     let (start, end, peer) = (record.now, record.now, "laptop".to_owned());
-    record.entries.push(Entry::DiskCheck(DiskCheck { start, end, peer, changes: Default::default(), writers }));
+    record.entries.push(Entry::DiskCheck(DiskCheck { start, end, peer, writers, ..DiskCheck::default() }));
 }
 
 #[test]
@@ -109,6 +112,13 @@ fn a_lost_version_is_detected() {
     let mut record = RecordBuilder::new();
     record.add_audit_history(1).add_read("auditor", ReadMode::Version(1), build_file(1, &[1]));
     record.assert_violations(&[Rule::Durability, Rule::RequestedVersion]);
+}
+
+#[test]
+fn a_report_of_an_undone_save_is_detected() {
+    let mut record = RecordBuilder::new();
+    record.add_audit().entries.push(Entry::UndoneSaves([("reader".to_owned(), [PATH].into())].into()));
+    record.assert_violations(&[Rule::Durability]);
 }
 
 #[test]
