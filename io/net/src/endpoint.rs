@@ -252,7 +252,7 @@ mod tests {
         let (connection, link) = tokio::join!(dial, async {
             server.accept_connection(server.quic.accept().await.unwrap(), LinkProtocol::Udp).await
         });
-        assert!(link.err().unwrap().to_string().contains("wire protocol 5, expected at least 6"));
+        assert!(link.err().unwrap().to_string().contains("wire protocol 6, expected at least 7"));
         assert!(connection.unwrap().closed().await.to_string().contains("upgrade meshdrive here"));
         assert_eq!(server.obsolete_keys.list_keys(), [client_key]);
 

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt};
 
 /// The versions of the wire protocol that this build speaks. The TLS handshake selects the highest common one.
-pub(crate) const PROTOCOL_VERSIONS: RangeInclusive<u32> = 6..=6;
+pub(crate) const PROTOCOL_VERSIONS: RangeInclusive<u32> = 7..=7;
 /// The first released version. A peer whose newest version is obsolete completes its handshake, to be told to upgrade.
 pub(crate) const FIRST_PROTOCOL_VERSION: u32 = 4;
 /// The largest payload of a request or a reply.

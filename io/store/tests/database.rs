@@ -125,8 +125,8 @@ fn damaged_file_and_newer_format_are_refused() {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join("database");
     drop(open_database(&path));
-    rusqlite::Connection::open(&path).unwrap().execute_batch("PRAGMA user_version = 6").unwrap();
-    assert!(matches!(SqliteDatabase::open(&path, 0), Err(OpenError::UnsupportedFormat { found: 6, .. })));
+    rusqlite::Connection::open(&path).unwrap().execute_batch("PRAGMA user_version = 8").unwrap();
+    assert!(matches!(SqliteDatabase::open(&path, 0), Err(OpenError::UnsupportedFormat { found: 8, .. })));
     std::fs::write(&path, [7; 8192]).unwrap();
     assert!(matches!(SqliteDatabase::open(&path, 0), Err(OpenError::Corrupt { .. })));
     assert_eq!(std::fs::read(&path).unwrap(), [7; 8192]);

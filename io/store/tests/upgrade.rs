@@ -45,7 +45,7 @@ fn crash_at_any_write_of_the_upgrade_loses_no_row() {
     let directory = copy_fixture();
     let log_bytes = directory.path().join("metadata.sqlite-wal").metadata().unwrap().len();
     let expected_rows = list_all_rows(directory.path());
-    assert_eq!((read_format(copy_fixture().path()), read_format(directory.path())), (2, 5));
+    assert_eq!((read_format(copy_fixture().path()), read_format(directory.path())), (2, 6));
     let mut crash_count = 0;
     for limit in (log_bytes..).step_by(3000).take(20) {
         let directory = copy_fixture();

@@ -15,8 +15,8 @@ use rusqlite::{ErrorCode, ffi};
 use super::overlay::{KeyRange, Overlay, get_successor};
 use crate::OpenError;
 
-/// Formats 4 and 5 have one schema. Each has rows that a release with an earlier format would misread.
-const FORMAT_VERSION: i32 = 5;
+/// Formats 4 to 6 have one schema. Each has rows that a release with an earlier format would misread.
+const FORMAT_VERSION: i32 = 6;
 /// Format 2 lacks the second index, and a checksum of the progress.
 const UPGRADE_FROM_FORMAT_2: &str =
     "CREATE INDEX checksums ON entries (key, checksum); ALTER TABLE progress ADD COLUMN checksum INTEGER;";
@@ -183,8 +183,8 @@ impl Connection {
         match header {
             (0, 0, 0) => upgrade(&schema),
             (APPLICATION_ID, 2, _) => upgrade(""),
-            (APPLICATION_ID, 4, _) => {
-                self.read_progress(4).and_then(|_| self.run_sql(|sqlite| upgrade_format(sqlite, "")))
+            (APPLICATION_ID, found @ 4..FORMAT_VERSION, _) => {
+                self.read_progress(found).and_then(|_| self.run_sql(|sqlite| upgrade_format(sqlite, "")))
             }
             (APPLICATION_ID, FORMAT_VERSION, _) => Ok(()),
             (APPLICATION_ID, found, _)
