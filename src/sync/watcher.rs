@@ -25,6 +25,8 @@ struct Notifications {
     /// The paths that were opened, with the time of the last close after writing. Only Linux reports opens. It merges
     /// equal events, so their number does not show whether a file is still open.
     opened_paths: HashMap<PathBuf, Option<Instant>>,
+    /// The files that were closed after an open for writing.
+    written_paths: HashSet<PathBuf>,
     /// The paths whose next open is this process's own query.
     queried_paths: HashSet<PathBuf>,
     /// The directories that cannot be watched until their permissions or their paths change.
@@ -63,6 +65,11 @@ impl Notifications {
             _ => Some(Depth::NewDirectories),
         };
         for path in event.paths {
+            if event.kind == EventKind::Access(AccessKind::Close(AccessMode::Write))
+                && self.written_paths.len() < MAX_PATH_COUNT
+            {
+                self.written_paths.insert(path.clone());
+            }
             match event.kind {
                 EventKind::Access(AccessKind::Open(_)) if self.queried_paths.remove(&path) => {}
                 EventKind::Access(_) if self.opened_paths.len() >= MAX_PATH_COUNT => {}
@@ -116,6 +123,11 @@ impl Watcher {
             self.watcher.configure(create_config()).ok();
         }
         (!is_incomplete).then_some(paths)
+    }
+
+    /// Returns the files that programs may have written and have closed since the last call. Only Linux reports them.
+    pub fn take_written_paths(&self) -> HashSet<PathBuf> {
+        std::mem::take(&mut self.notifications.lock().written_paths)
     }
 
     /// Returns the paths that were opened since they were last returned, except those that a program is reopening.

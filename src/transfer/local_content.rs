@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures::{StreamExt, stream};
 use indicatif::ProgressBar;
 use meshdrive_core::interface::{Attributes, Body, DriveError};
-use meshdrive_platform::{FileExt, get_mode};
+use meshdrive_platform::{FileExt, get_mode, open_without_access_time};
 use tokio::sync::mpsc;
 
 use super::parallel_hash::hash_in_parallel;
@@ -191,6 +191,16 @@ impl LocalContent {
             && *self.content_hash.get_or_init(|| hash) == hash;
         if is_unchanged { Ok(hash) } else { Err(io::Error::other(CHANGED_REASON)) }
     }
+}
+
+/// Hashes the bytes of the file at `path`, or with `is_symlink` the link's target. It blocks, and preserves the access
+/// time where the system allows that.
+pub fn hash_local_file(path: &Path, is_symlink: bool) -> io::Result<blake3::Hash> {
+    if is_symlink {
+        return Ok(blake3::hash(fs::read_link(path)?.as_os_str().as_encoded_bytes()));
+    }
+    let content = LocalContent::from_file(open_without_access_time(path)?)?;
+    content.check_unchanged(hash_in_parallel(content.get_size(), &|block, offset| content.read_at(block, offset))?)
 }
 
 fn describe_failure(path: &Path) -> String {

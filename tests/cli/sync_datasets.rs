@@ -128,3 +128,26 @@ async fn older_database_with_the_same_total_leaves_a_copy() -> Result<()> {
     ana.run_failing_script(&format!("{SYNC}; cksum work/db; sleep 0.05; cp copy work/db; {SYNC}"), 3).await?;
     ana.run_script("grep 'by ben' work/db?*").await.map(drop)
 }
+
+#[tokio::test]
+#[ignore = "needs python3"]
+async fn no_part_is_exchanged_while_a_reader_without_a_visible_descriptor_has_the_shapefile() -> Result<()> {
+    let (_fleet, ana, ben) = launch_drive().await?;
+    let format_save =
+        |text| format!("mkdir -p work; echo {text} | tee work/roads.shp work/roads.shx work/roads.dbf; {SYNC}");
+    ben.run_script(&format_save("old")).await?;
+    ana.run_script(SYNC).await?;
+    ben.run_script(&format_save("new")).await?;
+    // A mapping is not in /proc/PID/fd, like the descriptor of another user. Each rename gives a file a new change time.
+    let program = "import ctypes, os, subprocess, sys
+descriptor = os.open('work/roads.dbf', os.O_RDONLY)
+ctypes.CDLL(None).mmap(None, ctypes.c_size_t(4), 1, 1, descriptor, ctypes.c_long(0))
+os.close(descriptor)
+subprocess.run(sys.argv[1:], check=True, stdout=sys.stderr)";
+    std::fs::write(ana.get_path("program"), program)?;
+    let list_times = "stat -c '%n %z' work/*";
+    let times = ana.run_script(list_times).await?;
+    assert_eq!(ana.run_script(&format!("python3 program {SYNC}; {list_times}")).await?, times);
+    assert_eq!(ana.run_script(&format!("{SYNC} >&2; cat work/*")).await?, "new\n".repeat(3));
+    Ok(())
+}

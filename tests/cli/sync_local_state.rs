@@ -345,3 +345,47 @@ async fn partial_file_is_deleted_once_it_is_unlocked_and_also_if_it_appears_betw
     drop(locked_file);
     ana.retry_script("test ! -e work/old/.meshdrive-partial-locked").await.map(drop)
 }
+
+/// Puts `work` on tmpfs, until the result is dropped.
+async fn create_tmpfs_directory(user: &User) -> Result<tempfile::TempDir> {
+    let directory = tempfile::tempdir_in("/dev/shm")?;
+    user.run_script(&format!("ln -s {} work", directory.path().display())).await.map(|_| directory)
+}
+
+/// Returns a command that changes `saved` to `draft` in each of `paths`. On tmpfs it changes no size and no time.
+fn format_mapped_edit(paths: &str) -> String {
+    format!(
+        "python3 -c 'import mmap, sys
+for path in sys.argv[1:]:
+    with open(path, \"r+b\") as file, mmap.mmap(file.fileno(), 0) as mapping:
+        mapping[:] = mapping[:].replace(b\"saved\", b\"draft\")' {paths}"
+    )
+}
+
+#[tokio::test]
+#[ignore = "needs python3 and tmpfs at /dev/shm"]
+async fn edit_that_keeps_size_and_times_survives_a_colleagues_save_and_deletion() -> Result<()> {
+    let (_fleet, ana, ben) = launch_drive().await?;
+    let _directory = create_tmpfs_directory(&ana).await?;
+    ben.run_script(&format!("mkdir work; echo saved | tee work/deleted work/replaced work/unedited; {SYNC}")).await?;
+    ana.run_script(&format!("{SYNC}; {}", format_mapped_edit("work/deleted work/replaced"))).await?;
+    ben.run_script(&format!("rm work/deleted; echo newer | tee work/replaced work/unedited; {SYNC}")).await?;
+    ana.run_failing_script(SYNC, 3).await?;
+    let output = ben
+        .run_script(&format!("{SYNC} >&2; cd work; grep '' * | sed 's/ (conflict.*)/-copy/' | LC_ALL=C sort | xargs"))
+        .await?;
+    assert_eq!(output, "deleted-copy:draft replaced-copy:draft replaced:newer unedited:newer\n");
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs python3 and tmpfs at /dev/shm"]
+async fn running_process_saves_an_edit_that_keeps_size_and_times() -> Result<()> {
+    let (_fleet, ana, ben) = launch_drive().await?;
+    let _directory = create_tmpfs_directory(&ana).await?;
+    ben.run_script("echo saved | meshdrive put - north/grid").await?;
+    ana.run_script(SYNC).await?;
+    let _process = start_sync(&ana).await?;
+    ana.run_script(&format_mapped_edit("work/grid")).await?;
+    ben.retry_script("meshdrive cat north/grid | grep draft").await.map(drop)
+}

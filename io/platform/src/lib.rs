@@ -5,6 +5,7 @@
 
 mod file_status;
 mod file_system_sync;
+mod file_systems;
 mod names;
 mod open_state;
 mod replacement;
@@ -17,6 +18,7 @@ mod windows;
 
 pub use file_status::{FileStatus, LocalKind};
 pub use file_system_sync::FileSystemSync;
+pub use file_systems::has_reliable_change_times;
 pub use names::{escape_name, unescape_name};
 pub use open_state::OpenBlocker;
 #[cfg(unix)]

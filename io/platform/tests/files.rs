@@ -43,6 +43,15 @@ fn open_state_follows_other_handles() {
     assert_eq!(is_open_for_writing(&missing_path).unwrap_err().kind(), ErrorKind::NotFound);
 }
 
+#[cfg(target_os = "linux")]
+#[test]
+fn file_is_open_also_under_another_name() {
+    let (_root, [path, other_path, link_path]) = create_files();
+    fs::hard_link(&path, &link_path).unwrap();
+    let _reader = File::open(&link_path).unwrap();
+    assert_eq!([path, other_path].map(|path| is_any_file_open(&[&path.canonicalize().unwrap()])), [true, false]);
+}
+
 #[cfg(unix)]
 #[test]
 fn queries_fail_no_nonblocking_reader() {

@@ -92,6 +92,8 @@ pub struct Engine {
     pauses: Pauses,
     held_leases: HeldLeases,
     lease_holders: LeaseHolders,
+    /// The files whose stamps may hide a write, until no job has them.
+    written_keys: BTreeSet<Key>,
     /// The files with a lock file beside them.
     locked_keys: BTreeSet<Key>,
     /// The files that stay on the drive, because the user has given them a name that is not saved.
@@ -141,6 +143,7 @@ impl Engine {
             pauses: Pauses::new(store.load_root_state()?, answer),
             held_leases: HeldLeases::new(drive.clone(), roots.clone(), timeout),
             lease_holders: LeaseHolders::new(drive.clone(), roots.clone(), peer_name, timeout),
+            written_keys: BTreeSet::new(),
             locked_keys: BTreeSet::new(),
             unsaved_rename_keys: BTreeSet::new(),
             outages: BTreeMap::new(),

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::hash::{BuildHasher, RandomState};
+use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -12,6 +13,7 @@ use meshdrive_core::interface::{
     Consistency, DirectoryEntry, DriveError, FileId, ReadOptions, VersionInfo, VersionRef, WriteOptions,
 };
 use meshdrive_core::path::DrivePath;
+use meshdrive_platform::has_reliable_change_times;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
@@ -225,6 +227,7 @@ impl Engine {
     }
 
     pub(super) fn observe_local_changes(&mut self) {
+        let written_paths = self.watcher.as_ref().map(Watcher::take_written_paths).unwrap_or_default();
         let paths = self.watcher.as_mut().map_or(Some(BTreeMap::new()), Watcher::take_changed_paths);
         if paths.is_none() {
             // A new directory may lack its watch.
@@ -242,6 +245,7 @@ impl Engine {
         self.scanner.refresh_hard_links(&mut self.tree, paths.iter().flat_map(BTreeMap::keys));
         // It comes last, so that no observation of a directory that has been unmounted meanwhile is used.
         self.check_local_root();
+        self.mark_written_files(written_paths);
         for key in std::mem::take(&mut self.scanner.changed_keys) {
             if self.tree.get_node(&key).has_local_change() && !self.is_single_pass {
                 self.held_leases.candidate_keys.insert(key.clone());
@@ -256,6 +260,21 @@ impl Engine {
         }
         self.locked_keys = self.scanner.ignored.list_locked_documents(&self.tree);
         self.record_loaded_documents();
+    }
+
+    /// Makes a push compare the bytes of each of `written_paths` whose stamp is unchanged and may hide a write.
+    fn mark_written_files(&mut self, written_paths: HashSet<PathBuf>) {
+        let paths = written_paths.iter().filter(|path| !path.parent().is_some_and(has_reliable_change_times));
+        self.written_keys.extend(paths.filter_map(|path| self.roots.find_local_key(path)));
+        // The result of a job replaces the record.
+        for key in self.written_keys.extract_if(.., |key| !self.jobs.busy_keys.contains(key)) {
+            let node = self.tree.get_node(&key);
+            if let Some(record) =
+                node.record.clone().filter(|_| node.match_kind(Kind::File)[0] && !node.has_local_change())
+            {
+                self.tree.apply_update(Update::Record(key, Some(Record { is_dirty: true, ..record })));
+            }
+        }
     }
 
     /// A fetched file that was read and has a lock file is open in an editor, so no edit rests on an older version.

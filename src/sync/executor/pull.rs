@@ -1,6 +1,8 @@
 //! Brings the drive's state of a unit into the directory.
 
-use anyhow::Result;
+use std::slice;
+
+use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
 use indicatif::ProgressBar;
 use meshdrive_core::interface::{Consistency, FileKind, FileRead, VersionInfo, VersionRef};
@@ -9,12 +11,12 @@ use tempfile::TempPath;
 
 use super::replacement::{PlacedFile, Replacement, copy_to_conflict_paths, replace_files};
 use super::stored_logs::keep_outdated_sidecar;
-use super::units::{Sharing, check_local_parts, convert_hash, read_local_file};
-use super::{Effects, Executor, run_blocking};
+use super::units::{Sharing, check_local_parts, compute_local_hash, convert_hash};
+use super::{Effects, Executor, Interruption, run_blocking};
 use crate::sync::Part;
-use crate::sync::local_entries::{is_database, is_executable, set_executable_bits};
+use crate::sync::local_entries::{is_database, is_executable, read_accessed_ns, read_stamp, set_executable_bits};
 use crate::sync::model::{
-    ContentHash, Destination, Kind, PartContents, Record, ReplacedVersion, Resolution, Update, VersionUsage,
+    ContentHash, Destination, Kind, PartContents, Record, ReplacedVersion, Resolution, Stamp, Update, VersionUsage,
     add_replaced_version, resolve_pull,
 };
 use crate::sync::report::{Change, Notice};
@@ -28,6 +30,8 @@ struct Download<'a> {
     version: Option<VersionInfo>,
     contents: PartContents,
     file: Option<TempPath>,
+    /// The access times of the local file before and after the pull's own read, on a system that cannot preserve them.
+    own_read_times: Option<[i64; 2]>,
 }
 
 impl Download<'_> {
@@ -45,7 +49,11 @@ impl Download<'_> {
         let PartContents { local, remote, base, ref replaceable, .. } = self.contents;
         // A crash may have come between the replacement and its record.
         if placed_file.is_some() || local == remote && local != base && replaceable.contains(&local) {
-            let accessed_ns = placed_file.and_then(|file| file.replaced_accessed_ns);
+            let accessed_ns =
+                placed_file.and_then(|file| file.replaced_accessed_ns).map(|time| match self.own_read_times {
+                    Some([before_ns, after_ns]) if time == after_ns => before_ns,
+                    _ => time,
+                });
             if let Some(version) = self.describe_replaced_version(accessed_ns, is_refused) {
                 add_replaced_version(&mut record.replaced_versions, version);
             }
@@ -90,6 +98,18 @@ fn select_sharing(parts: &[Part]) -> Sharing {
     if parts.len() > 1 || may_read() && is_database(path) { Sharing::Exclusive } else { Sharing::Readers }
 }
 
+/// Returns the hash of the local file of `part`, and [`Download::own_read_times`].
+fn read_local_part(part: &Part, stamp: &Stamp) -> Result<(Option<ContentHash>, Option<[i64; 2]>)> {
+    let read_time = || (!CAN_PRESERVE_ACCESS_TIME).then(|| read_accessed_ns(&part.local_path)).flatten();
+    let before_ns = read_time();
+    let hash = compute_local_hash(&part.local_path, stamp).or_else(|error| {
+        // A failed read of a file that a program has changed is no fault.
+        ensure!(read_stamp(&part.local_path)? == *stamp, Interruption::LocalChange);
+        Err(error).with_context(|| format!("cannot read {}", part.local_path.display()))
+    })?;
+    Ok((Some(hash), before_ns.zip(read_time()).map(Into::into)))
+}
+
 /// Returns the mode of the local file of `part`, with the execute permission of `version`, and without the permissions of
 /// other users that a colleague has removed.
 fn compute_replacement_mode(part: &Part, version: &VersionInfo) -> Result<u32> {
@@ -113,9 +133,10 @@ impl Executor {
         if parts.iter().any(|part| part.node.record.is_some() && !part.node.has_recorded_file_id()) {
             self.confirm_ancestor(&parts[0]).await?;
         }
-        let mut downloads =
-            try_join_all(parts.iter().zip(versions).map(|(part, version)| self.compare_contents(part, version)))
-                .await?;
+        let mut downloads = try_join_all(
+            parts.iter().zip(versions).map(|(part, version)| self.compare_contents(part, version, parts.len() > 1)),
+        )
+        .await?;
         let resolution = resolve_pull(&Vec::from_iter(downloads.iter().map(|download| download.contents.clone())));
         let overwritten_parts =
             downloads.iter().filter(|download| download.is_overwriting()).map(|download| download.part);
@@ -145,7 +166,12 @@ impl Executor {
             {
                 outdated_sidecars.extend(file.take().map(|path| (index, path)));
             }
-            replacements.push(Replacement { index, new_file: file.take() });
+            replacements.push(Replacement {
+                index,
+                new_file: file.take(),
+                old_hash: contents.local,
+                new_hash: contents.remote,
+            });
             effects
                 .notices
                 .push(Notice::new(if version.is_some() { Change::Fetched } else { Change::FetchedDeletion }, part));
@@ -212,14 +238,14 @@ impl Executor {
         Ok(version.filter(|version| version.kind == FileKind::File))
     }
 
-    async fn compare_contents<'a>(&self, part: &'a Part, version: Option<VersionInfo>) -> Result<Download<'a>> {
+    async fn compare_contents<'a>(
+        &self,
+        part: &'a Part,
+        version: Option<VersionInfo>,
+        has_other_parts: bool,
+    ) -> Result<Download<'a>> {
         let record = part.node.record.as_ref();
         let base = record.map(|record| record.hash);
-        let local = match part.node.local.as_ref().filter(|local| local.kind != Kind::Directory) {
-            Some(_) if !part.node.has_local_change() => base,
-            Some(local) => Some(read_local_file(part, &local.stamp).await?.1),
-            None => None,
-        };
         let has_base_content = |version: &VersionInfo| {
             record.is_some_and(|record| {
                 (&record.remote.content_id, record.remote.symlink) == (&version.content_id, version.symlink)
@@ -228,6 +254,15 @@ impl Executor {
         let (file, remote) = match &version {
             Some(version) if has_base_content(version) => (None, base),
             Some(version) => Some(self.fetch_version(part, version).await?).unzip(),
+            None => (None, None),
+        };
+        let (local, own_read_times) = match part.node.local.as_ref().filter(|local| local.kind != Kind::Directory) {
+            // The stamp may hide an edit, so it stands for the bytes only if the pull then changes no local file.
+            Some(_) if remote == base && !has_other_parts && !part.node.has_local_change() => (base, None),
+            Some(local) => {
+                let stamp = local.stamp;
+                run_blocking(slice::from_ref(part), move |parts| read_local_part(&parts[0], &stamp)).await?
+            }
             None => (None, None),
         };
         let sent = self.store.list_intents(&part.key, &part.node, IntentKind::Sent)?;
@@ -247,6 +282,7 @@ impl Executor {
                 replaceable,
             },
             file,
+            own_read_times,
         })
     }
 

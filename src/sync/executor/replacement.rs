@@ -17,17 +17,20 @@ use meshdrive_platform::{
 use tempfile::TempPath;
 
 use super::Interruption;
-use super::units::{Sharing, check_local_parts, check_sidecars};
+use super::units::{Sharing, check_local_parts, check_sidecars, compute_local_hash};
 use crate::sync::Part;
 use crate::sync::local_entries::{inspect_sidecar, read_accessed_ns, read_stamp, reset_access_time};
 use crate::sync::model::names::strip_sidecar_suffix;
-use crate::sync::model::{Kind, Stamp};
+use crate::sync::model::{ContentHash, Kind, Stamp};
 use crate::transfer::partial_files::PARTIAL_PREFIX;
 
 /// The new state of the part at `index`: a file, or none.
 pub struct Replacement {
     pub index: usize,
     pub new_file: Option<TempPath>,
+    /// The content that the pull has read at the path, and has found to be on the drive or in a conflict copy.
+    pub old_hash: Option<ContentHash>,
+    pub new_hash: Option<ContentHash>,
 }
 
 /// A fetched file before any program has used it.
@@ -45,6 +48,8 @@ struct Exchange<'a> {
     new_file: Option<(TempPath, PlacedFile)>,
     /// Where the old file is while it is checked.
     backup_path: PathBuf,
+    old_hash: Option<ContentHash>,
+    new_hash: Option<ContentHash>,
 }
 
 fn create_temporary_path(part: &Part) -> PathBuf {
@@ -92,7 +97,7 @@ impl Exchange<'_> {
         let result = exchange_files(self.new_file.as_ref().map(|(path, _)| &**path), path, self.get_backup_path());
         // Between the two renames of a system without an exchange, a program can create a file at `path`.
         if let Some(stamp) = self.get_old_stamp().filter(|_| result.is_err() && self.backup_path.exists()) {
-            self.discard_file(&self.backup_path, stamp, label)?;
+            self.discard_file(&self.backup_path, stamp, self.old_hash, label)?;
         }
         result
     }
@@ -113,7 +118,7 @@ impl Exchange<'_> {
             self.new_file.as_ref().map(|_| &*displaced_path),
         );
         match (result, &self.new_file) {
-            (Ok(()), Some((_, placed))) => self.discard_file(&displaced_path, &placed.stamp, label),
+            (Ok(()), Some((_, placed))) => self.discard_file(&displaced_path, &placed.stamp, self.new_hash, label),
             (Err(_), _) if self.get_old_stamp().is_some() => {
                 rename_no_replace(&self.backup_path, &self.part.get_conflict_path(label))
             }
@@ -121,12 +126,12 @@ impl Exchange<'_> {
         }
     }
 
-    /// Deletes the displaced file at `path`, or keeps it as a refused edit if a program has reached it after all.
-    fn discard_file(&self, path: &Path, expected: &Stamp, label: &str) -> io::Result<()> {
-        match check_displaced_file(path, expected, Sharing::Readers) {
-            Ok(()) => remove_file(path),
-            Err(_) => rename_no_replace(path, &self.part.get_conflict_path(label)),
-        }
+    /// Deletes the displaced file at `path` if it has no writer and its bytes have `hash`. Otherwise a program has reached
+    /// it after all, and it is kept as a refused edit. An equal stamp proves nothing: some writes leave it as it was.
+    fn discard_file(&self, path: &Path, stamp: &Stamp, hash: Option<ContentHash>, label: &str) -> io::Result<()> {
+        let is_saved = check_displaced_file(path, stamp, Sharing::Readers).is_ok()
+            && compute_local_hash(path, stamp).is_ok_and(|current_hash| Some(current_hash) == hash);
+        if is_saved { remove_file(path) } else { rename_no_replace(path, &self.part.get_conflict_path(label)) }
     }
 }
 
@@ -142,7 +147,7 @@ pub fn replace_files(
     let (mut exchanges, mut blockers) = (Vec::new(), Vec::<OpenBlocker>::new());
     let is_atomic = replacements.len() == 1;
     check_local_parts(parts, sharing)?;
-    for Replacement { index, new_file } in replacements {
+    for Replacement { index, new_file, old_hash, new_hash } in replacements {
         let describe_file = |path: TempPath| {
             let accessed_ns = reset_access_time(&path);
             read_stamp(&path).map(|stamp| (PlacedFile { stamp, accessed_ns, replaced_accessed_ns: None }, path))
@@ -157,7 +162,15 @@ pub fn replace_files(
             part: &parts[index],
             new_file,
             backup_path: create_temporary_path(&parts[index]),
+            old_hash,
+            new_hash,
         });
+    }
+    // Only a write lease finds the readers of other users. Until an exchange is reverted, they would open parts of two states.
+    for part in
+        parts.iter().filter(|part| !is_atomic && part.get_local_file().is_some_and(|local| !local.stamp.is_symlink))
+    {
+        ensure!(exchanges.is_empty() || !block_opens(&part.local_path)?.is_open, Interruption::OpenFile);
     }
     let mut applied_count = 0;
     let result = exchanges.iter().try_for_each(|exchange| {
@@ -189,7 +202,7 @@ pub fn replace_files(
     }
     for exchange in &exchanges {
         if let Some(stamp) = exchange.get_old_stamp() {
-            exchange.discard_file(&exchange.backup_path, stamp, conflict_label)?;
+            exchange.discard_file(&exchange.backup_path, stamp, exchange.old_hash, conflict_label)?;
         }
     }
     Ok(placed_files)

@@ -1,5 +1,6 @@
 //! Checks and reads the local files of a unit.
 
+use std::io;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
@@ -10,7 +11,7 @@ use super::{Effects, Interruption};
 use crate::sync::Part;
 use crate::sync::local_entries::{inspect_path, inspect_sidecar, list_sidecar_paths};
 use crate::sync::model::{ContentHash, Kind, Stamp};
-use crate::transfer::local_content::LocalContent;
+use crate::transfer::local_content::{LocalContent, hash_local_file};
 
 /// Which programs may have the files of a unit open during an action.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -54,6 +55,11 @@ pub fn check_sidecars(parts: &[Part]) -> Result<()> {
 
 pub fn convert_hash(hash: blake3::Hash, is_symlink: bool) -> ContentHash {
     u128::from_le_bytes(hash.as_bytes().as_chunks().0[0]) << 1 | u128::from(is_symlink)
+}
+
+/// Hashes the local file at `path`, which has `stamp`. It blocks.
+pub fn compute_local_hash(path: &Path, stamp: &Stamp) -> io::Result<ContentHash> {
+    Ok(convert_hash(hash_local_file(path, stamp.is_symlink)?, stamp.is_symlink))
 }
 
 /// Opens and hashes the local file of `part`, which has `stamp`.

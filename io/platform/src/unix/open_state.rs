@@ -10,12 +10,13 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
 use crate::OpenBlocker;
+use crate::file_systems::needs_delegation_for_lease;
 
 /// Returns the file with its lease, or fails with [`io::ErrorKind::WouldBlock`] if a descriptor or lease conflicts.
 fn open_with_lease(path: &Path, is_exclusive: bool) -> io::Result<Option<File>> {
     let file = File::options().read(true).custom_flags(libc::O_NONBLOCK | libc::O_NOFOLLOW).open(path)?;
     match set_lease(&file, is_exclusive) {
-        Err(error) if error.kind() == io::ErrorKind::WouldBlock => Err(error),
+        Err(error) if error.kind() == io::ErrorKind::WouldBlock && !needs_delegation_for_lease(&file) => Err(error),
         result => Ok(result.is_ok().then_some(file)),
     }
 }
@@ -29,12 +30,28 @@ pub fn is_open_for_writing(path: &Path) -> io::Result<bool> {
     }
 }
 
-/// Returns whether a process that this one may inspect has any of the canonical `paths` open. It takes no lease, and
-/// reads every such process's descriptors.
+/// Returns whether a process that this one may inspect has the file at any of `paths` open, under any name. It takes no
+/// lease, and reads every such process's descriptors.
 pub fn is_any_file_open(paths: &[&Path]) -> bool {
     let list_entries = |directory: &Path| std::fs::read_dir(directory).into_iter().flatten().flatten();
     let mut descriptors = list_entries("/proc".as_ref()).flat_map(|process| list_entries(&process.path().join("fd")));
-    !paths.is_empty() && descriptors.any(|entry| entry.path().read_link().is_ok_and(|target| paths.contains(&&*target)))
+    let identities = Vec::from_iter(paths.iter().filter_map(|path| read_identity(path)));
+    !identities.is_empty()
+        && descriptors.any(|entry| read_identity(&entry.path()).is_some_and(|identity| identities.contains(&identity)))
+}
+
+/// Returns the device and inode numbers of the file to which `path` leads. It waits for no server or FUSE daemon.
+#[cfg(target_os = "linux")]
+fn read_identity(path: &Path) -> Option<(u32, u32, u64)> {
+    use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
+
+    let status = statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::INO).ok()?;
+    Some((status.stx_dev_major, status.stx_dev_minor, status.stx_ino))
+}
+
+#[cfg(not(target_os = "linux"))]
+fn read_identity(_path: &Path) -> Option<(u32, u32, u64)> {
+    None
 }
 
 /// If the regular file at `path` is closed, blocks each `open` of it until the result is dropped, on Linux.
