@@ -63,12 +63,14 @@ impl MassChangeGuard {
             self.pausing_keys.extend(conflict_keys.iter().cloned());
         }
         // A plan omits the changes in unlisted directories.
-        if tree.get_unlisted_keys().is_empty() {
-            self.pausing_keys
-                .retain(|key| outstanding_keys.iter().chain([&conflict_keys]).any(|keys| keys.contains(key)));
-            let keys = planned_keys.into_iter().flatten();
-            self.confirmed_keys = keys.filter(|key| self.confirmed_keys.contains(*key)).cloned().collect();
-        }
+        let is_unlisted =
+            |key: &Key| tree.iterate_volume_ancestors(key).any(|key| tree.get_unlisted_keys().contains(key));
+        self.pausing_keys.retain(|key| {
+            outstanding_keys.iter().chain([&conflict_keys]).any(|keys| keys.contains(key)) || is_unlisted(key)
+        });
+        let planned_keys: HashSet<&Key> =
+            planned_keys.into_iter().flatten().filter(|key| self.confirmed_keys.contains(*key)).collect();
+        self.confirmed_keys.retain(|key| planned_keys.contains(key) || is_unlisted(key));
         self.limits.iter_mut().for_each(|limit| limit.start_times.retain(|_, time| time.abs_diff(now) < WINDOW));
         let count_finished = |index: usize| {
             self.limits[index].start_times.keys().filter(|key| !outstanding_keys[index].contains(*key)).count()
@@ -146,5 +148,49 @@ impl MassChangeGuard {
         self.pausing_keys.clear();
         self.limits.iter_mut().for_each(|limit| limit.start_times.clear());
         std::mem::take(&mut self.held_keys).into_iter().flatten().collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::sync::model::{Kind, RemoteEntry};
+
+    /// Returns a tree with the directories `listed` and `unlisted`, and a guard that 100 deletions in each of
+    /// `directories` have paused.
+    fn create_paused_guard(directories: &[&str]) -> (Tree, MassChangeGuard, Vec<Key>) {
+        let (mut tree, mut guard) = (Tree::new([]), MassChangeGuard::new(HashSet::new(), RecentChanges::default()));
+        let create_entry =
+            |name: &str| RemoteEntry { name: name.to_owned(), kind: Kind::Directory, ..Default::default() };
+        tree.apply_listing("", tree.get_sequence_number(), ["listed", "unlisted"].map(create_entry).into());
+        tree.apply_listing("listed", tree.get_sequence_number(), Vec::new());
+        assert_eq!(Vec::from_iter(tree.get_unlisted_keys()), ["unlisted"]);
+        let keys =
+            Vec::from_iter(directories.iter().flat_map(|name| (0..100).map(move |index| format!("{name}/{index}"))));
+        assert!(is_paused_after(&mut guard, &tree, &keys));
+        (tree, guard, keys)
+    }
+
+    fn is_paused_after(guard: &mut MassChangeGuard, tree: &Tree, deleted_keys: &[Key]) -> bool {
+        let mut plan = Plan { deleted_keys: deleted_keys.to_vec(), ..Plan::default() };
+        guard.filter_plan(&mut plan, tree, false, Duration::ZERO);
+        guard.is_paused()
+    }
+
+    #[test]
+    fn confirmation_ends_with_its_changes_although_another_directory_is_unlisted() {
+        let (tree, mut guard, keys) = create_paused_guard(&["listed"]);
+        guard.confirm_changes(&keys.iter().cloned().collect());
+        assert!(!is_paused_after(&mut guard, &tree, &keys));
+        assert!(!is_paused_after(&mut guard, &tree, &[]));
+        assert!(is_paused_after(&mut guard, &tree, &keys));
+    }
+
+    #[test]
+    fn pause_ends_with_its_changes_unless_their_own_directory_is_unlisted() {
+        for (directory, is_paused) in [("listed", false), ("unlisted", true)] {
+            let (tree, mut guard, _) = create_paused_guard(&[directory]);
+            assert_eq!(is_paused_after(&mut guard, &tree, &[]), is_paused, "{directory}");
+        }
     }
 }
