@@ -7,4 +7,4 @@ if ! dpkg --status "${packages[@]}" > /dev/null 2>&1; then
     apt-get update -qq && apt-get install -y -qq --no-install-recommends "${packages[@]}"
 fi
 shellcheck tests/upgrade/*.sh
-printf '%s\n' tests/fixtures/release-0.{1,2}.0.tar.xz | xargs --max-args 1 --max-procs 2 bash tests/upgrade/test-fixture.sh target/release/meshdrive
+printf '%s\n' tests/fixtures/release-0.{1,2,3}.0.tar.xz | xargs --max-args 1 --max-procs 3 bash tests/upgrade/test-fixture.sh target/release/meshdrive

@@ -67,6 +67,17 @@ meshdrive get -r tree fetched-tree
 echo 'after the lease' > leased
 wait_until meshdrive put leased
 
+mapfile -t volumes < <(sed -n 's|/scan$||p' paths)
+for volume in "${volumes[@]}"; do
+    echo "# The usage of the volume $volume counts its old file"
+    has_usage() {
+        [[ $(meshdrive --json volume list | jq --arg name "$volume" 'select(.name == $name) | .used_bytes') == "$1" ]]
+    }
+    wait_until has_usage 16384
+    seq 1000 | meshdrive append "$volume/scan"
+    wait_until has_usage 20480
+done
+
 echo '# Base versions are kept'
 echo edit | tee -a {cli,mount}-{current,stale} > edit
 meshdrive put cli-current

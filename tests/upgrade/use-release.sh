@@ -6,10 +6,13 @@ list_server_pids() {
     awk -v sites="^($1)$" 'NF == 4 && $2 ~ sites { print $4 }' /mnt/cluster.log
 }
 
+peers=(ana:perth-1 ben:kiruna-1 carla:calama-1 ana:perth-2 ben:kiruna-2 carla:calama-2)
+volumes=()
+if meshdrive help volume > /dev/null 2>&1; then peers+=(carla:calama-3 carla:calama-4) volumes=(camp archive); fi
 {
     printf 'name = "local"\nchunk_size = 4096\nshard_count = 8\n'
     port=7401
-    for peer in ana:perth-1 ben:kiruna-1 carla:calama-1 ana:perth-2 ben:kiruna-2 carla:calama-2; do
+    for peer in "${peers[@]}"; do
         name=${peer#*:} address=127.0.0.1:$((port++))
         printf '[[peer]]\nkind = "server"\nmember = "%s"\nname = "%s"\nsite = "%s"\nlisten = "%s"\napi = "%s"\n' \
             "${peer%:*}" "$name" "${name%-*}" "$address" "$address"
@@ -17,6 +20,17 @@ list_server_pids() {
 } > /mnt/fleet.toml
 meshdrive cluster init /mnt/fleet.toml --output "$CLUSTER_DIRECTORY"
 start_servers
+if ((${#volumes[@]} > 0)); then
+    # The volumes have versions from before and after a cold start. All later saves are in its epoch.
+    meshdrive volume create camp --home calama
+    meshdrive volume create archive
+    for volume in "${volumes[@]}"; do seq 1000 | meshdrive put - "$volume/scan"; done
+    list_server_pids 'perth|kiruna|calama' | xargs kill -KILL
+    jobs -pr | xargs kill -KILL
+    wait
+    start_servers
+    for volume in "${volumes[@]}"; do wait_until meshdrive mkdir "$volume/job" && seq 2000 | meshdrive append "$volume/scan"; done
+fi
 for name in laptop:7410 removed-laptop:7411; do
     meshdrive join "$(meshdrive --json invite "${name%:*}-user" | jq -r .ticket)" \
         --data-dir "${name%:*}" --name "${name%:*}" --site perth --listen "127.0.0.1:${name#*:}"
@@ -79,7 +93,7 @@ fi
 
 meshdrive --data-dir laptop pin plans
 printf '%s\n' plans/{site.dwg,log.csv} save.tmp tree/{link,moved/{Straße.sh,empty-file}} maps/roads.{shp,dbf} \
-    retried survey.db {cli,webdav,mount,unsaved}-{current,stale} > paths
+    retried survey.db {cli,webdav,mount,unsaved}-{current,stale} "${volumes[@]/%//scan}" > paths
 # Only release 0.1.0 saves the log as a file.
 if meshdrive log survey.db-wal > /dev/null 2>&1; then echo survey.db-wal >> paths; fi
 describe_versions --peer perth-1 > versions

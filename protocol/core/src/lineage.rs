@@ -30,6 +30,7 @@ impl Ancestor {
 
 /// The place of one version among the branches of its file's history. The default is that of the initial epoch.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "StoredLineage", into = "StoredLineage")]
 pub struct Lineage {
     /// The epoch in which the version was proposed.
     pub epoch: EpochId,
@@ -41,6 +42,39 @@ pub struct Lineage {
     unread_version: Version,
     /// If a rollback has replaced `unread_version`, the ancestors that the restored version is or supersedes.
     restored_versions: Option<RangeInclusive<Version>>,
+}
+
+/// The encoding of a [`Lineage`].
+#[derive(Serialize, Deserialize)]
+struct StoredLineage(EpochId, Vec<Ancestor>, StoredOrigin, Version);
+
+/// The first two variants encode like the `Option` of storage format 5, which has no restored versions.
+#[derive(Serialize, Deserialize)]
+enum StoredOrigin {
+    None,
+    Original(Box<(FileKey, Ancestor)>),
+    WithRestoredVersions(Option<Box<(FileKey, Ancestor)>>, RangeInclusive<Version>),
+}
+
+impl From<Lineage> for StoredLineage {
+    fn from(Lineage { epoch, ancestors, original, unread_version, restored_versions }: Lineage) -> Self {
+        let origin = match restored_versions {
+            Some(versions) => StoredOrigin::WithRestoredVersions(original, versions),
+            None => original.map_or(StoredOrigin::None, StoredOrigin::Original),
+        };
+        Self(epoch, ancestors, origin, unread_version)
+    }
+}
+
+impl From<StoredLineage> for Lineage {
+    fn from(StoredLineage(epoch, ancestors, origin, unread_version): StoredLineage) -> Self {
+        let (original, restored_versions) = match origin {
+            StoredOrigin::None => (None, None),
+            StoredOrigin::Original(original) => (Some(original), None),
+            StoredOrigin::WithRestoredVersions(original, versions) => (original, Some(versions)),
+        };
+        Self { epoch, ancestors, original, unread_version, restored_versions }
+    }
 }
 
 impl Lineage {
@@ -120,6 +154,7 @@ impl From<Ancestor> for Etag {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::codec::encode;
 
     const FILE: FileKey = crate::interface::FileId::NONE.0;
 
@@ -181,6 +216,18 @@ mod tests {
         let (_, edit) = save_after(Some(&rollback), 1, None);
         assert_eq!([1, 2, 3, 4, 5].map(|version| edit.has_read_from(version)), [false, true, true, false, true]);
         assert!(!edit.with_unread_version(5).has_read_from(3));
+    }
+
+    #[test]
+    fn encoding_is_that_of_format_5_unless_versions_are_restored() {
+        let (etag, lineage) = save_after(Some(&save_after(None, 0, None)), 1, None);
+        let original = lineage.describe_original(FILE, etag).with_unread_version(1);
+        for lineage in [&lineage, &original] {
+            let bytes = encode(&(lineage.epoch, &lineage.ancestors, &lineage.original, lineage.unread_version));
+            assert_eq!((&postcard::from_bytes::<Lineage>(&bytes).unwrap(), encode(lineage)), (lineage, bytes));
+        }
+        let rollback = original.with_rollback(4);
+        assert_eq!(postcard::from_bytes::<Lineage>(&encode(&rollback)).unwrap(), rollback);
     }
 
     #[test]

@@ -122,7 +122,7 @@ impl HeadStore {
         let store = Arc::new(Self {
             fetch_window: Semaphore::new(FETCH_WINDOW_LENGTH),
             change_queue: ChangeQueue::load(&*environment.database),
-            volume_totals: VolumeTotals::load(&*environment.database),
+            volume_totals: VolumeTotals::load(&*environment.database, &roster),
             state_epochs,
             environment,
             roster,

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use meshdrive_core::entry::{Entry, QUOTA_BLOCK_BYTES};
+use meshdrive_core::entry::QUOTA_BLOCK_BYTES;
 use meshdrive_core::environment::{Environment, MonotonicTime};
 use meshdrive_core::ids::VolumeId;
 use parking_lot::Mutex;
@@ -67,8 +67,8 @@ pub(super) fn round_size(size: u64) -> u64 {
 
 /// Returns the bytes that a volume gains if each of `versions` follows the state at its index.
 pub(crate) fn compute_growth(states: &[LogState], versions: &[NewVersion]) -> u64 {
-    let old_entries = states.iter().filter_map(|state| Some(&state.current.as_ref()?.entry));
-    let old_bytes = old_entries.map(Entry::get_quota_bytes).fold(0, u64::saturating_add);
+    let old_sizes = states.iter().filter_map(|state| Some(state.current.as_ref()?.manifest.size));
+    let old_bytes = old_sizes.map(round_size).fold(0, u64::saturating_add);
     let new_bytes = versions.iter().map(|version| round_size(version.content.size)).fold(0, u64::saturating_add);
     new_bytes.saturating_sub(old_bytes)
 }

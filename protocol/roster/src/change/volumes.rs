@@ -16,8 +16,9 @@ use crate::change::get_volume;
 use crate::error::{RosterError, require};
 use crate::names::validate_name;
 
-/// A change of the volume table. The encoding is stored and hashed, so new variants go at the end.
+/// A change of the volume table.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "StoredChange", into = "StoredChange")]
 pub enum VolumeChange {
     /// Adds a row, and a shard if the volume has a home.
     Create {
@@ -40,6 +41,51 @@ pub enum VolumeChange {
     Undelete(VolumeId),
     /// See [`Volume::quota_bytes`].
     SetQuota(VolumeId, Option<u64>),
+}
+
+/// The encoding of a [`VolumeChange`]. It is stored and hashed, so no variant gains a field, and new ones go at the end.
+#[derive(Serialize, Deserialize)]
+enum StoredChange {
+    Create(NewRow),
+    MoveHome(VolumeId, SiteId),
+    Delete(VolumeId),
+    Undelete(VolumeId),
+    SetQuota(VolumeId, Option<u64>),
+    CreateWithAccess(NewRow, Option<BTreeMap<Principal, AccessLevel>>, BTreeSet<SiteId>),
+}
+
+type NewRow = (String, NameHash, Option<(SiteId, AcceptorSet)>);
+
+impl From<VolumeChange> for StoredChange {
+    fn from(change: VolumeChange) -> Self {
+        match change {
+            VolumeChange::Create { name, name_hash, home, list: None, trusted_sites } if trusted_sites.is_empty() => {
+                Self::Create((name, name_hash, home))
+            }
+            VolumeChange::Create { name, name_hash, home, list, trusted_sites } => {
+                Self::CreateWithAccess((name, name_hash, home), list, trusted_sites)
+            }
+            VolumeChange::MoveHome(id, site) => Self::MoveHome(id, site),
+            VolumeChange::Delete(id) => Self::Delete(id),
+            VolumeChange::Undelete(id) => Self::Undelete(id),
+            VolumeChange::SetQuota(id, quota_bytes) => Self::SetQuota(id, quota_bytes),
+        }
+    }
+}
+
+impl From<StoredChange> for VolumeChange {
+    fn from(change: StoredChange) -> Self {
+        match change {
+            StoredChange::Create(row) => StoredChange::CreateWithAccess(row, None, BTreeSet::new()).into(),
+            StoredChange::CreateWithAccess((name, name_hash, home), list, trusted_sites) => {
+                Self::Create { name, name_hash, home, list, trusted_sites }
+            }
+            StoredChange::MoveHome(id, site) => Self::MoveHome(id, site),
+            StoredChange::Delete(id) => Self::Delete(id),
+            StoredChange::Undelete(id) => Self::Undelete(id),
+            StoredChange::SetQuota(id, quota_bytes) => Self::SetQuota(id, quota_bytes),
+        }
+    }
 }
 
 /// Checks that `site` has enough servers for a home.
