@@ -131,3 +131,46 @@ async fn site_that_is_cut_off_synchronizes_its_home_within_the_root_after_a_rest
     fleet.pause_sites(|_| false)?;
     ben.retry_script("meshdrive cat office/memo | grep edit").await.map(drop)
 }
+
+#[tokio::test]
+async fn deleted_volume_keeps_its_history_and_a_restore_of_the_root_deletes_nothing() -> Result<()> {
+    let (fleet, ana, ben) = launch_drive_with_home().await?;
+    let admin = User::create(Some(fleet.peers[0].data_directory.clone()))?;
+    let read_time = "date --iso-8601=ns | tr , .";
+    ana.run_script("mkdir north; echo first > north/plan; echo notes > north/notes; meshdrive put -r north camp/north")
+        .await?;
+    let earlier_time = ana.run_script(read_time).await?;
+    ana.run_script(
+        "echo second | meshdrive put --force - camp/north/plan; meshdrive rm camp/north/notes
+         meshdrive mkdir jobs; meshdrive mv camp/north jobs/north",
+    )
+    .await?;
+    admin.run_script("meshdrive volume delete camp").await?;
+    let (earlier_time, later_time) = (earlier_time.trim(), ana.run_script(read_time).await?);
+    for user in [&admin, &ana, &ben] {
+        user.retry_script("test \"$(meshdrive ls --consistency latest /)\" = jobs/").await?;
+        let contents = user.run_script("for name in plan notes; do meshdrive cat --version 1 camp/north/$name; done");
+        assert_eq!(contents.await?, "first\nnotes\n");
+        assert_contains(&user.run_script("meshdrive ls --deleted camp/north").await?, &["plan", "notes"]);
+        assert_eq!(user.run_script("meshdrive --json log camp/north/plan | wc -l").await?, "3\n");
+        let script = format!("meshdrive get -r --at {earlier_time} / past > log; cat past/camp/north/*");
+        assert_eq!(user.run_script(&script).await?, "notes\nfirst\n");
+        assert_eq!(user.run_script(&format!("meshdrive ls / --at {later_time}")).await?, "jobs/\n");
+    }
+    let script = format!("meshdrive restore -r / --at {earlier_time} 2>&1 && exit 1; meshdrive cat jobs/north/plan");
+    assert_contains(&admin.run_script(&script).await?, &["deleted volume", "second"]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn sync_into_a_deleted_volume_reports_its_files_as_failed() -> Result<()> {
+    let (fleet, ana, _) = launch_drive_with_home().await?;
+    let admin = User::create(Some(fleet.peers[0].data_directory.clone()))?;
+    ana.run_script("mkdir north; echo plan > north/plan; meshdrive sync --once north camp/north").await?;
+    admin.run_script("meshdrive mv camp/north north; meshdrive volume delete camp").await?;
+    ana.retry_script("test \"$(meshdrive ls --consistency latest /)\" = north/").await?;
+    let _sync = ana.spawn_command("meshdrive sync north camp/north > log 2>&1")?;
+    ana.retry_script("meshdrive --json status | grep '\"paused\":\"'").await?;
+    ana.run_script("meshdrive sync north camp/north --restore").await?;
+    ana.retry_script("meshdrive --json status | grep '\"state\":\"failed\"' | grep 'deleted volume'").await.map(drop)
+}

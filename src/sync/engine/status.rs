@@ -61,6 +61,8 @@ impl Engine {
         let (node, main_key) = (self.tree.get_node(key), &list_unit_keys(key)[0]);
         let error = self.delays.failures.get(key).or(self.delays.failures.get(main_key)).map(|failure| &failure.error);
         let error = error.or_else(|| self.find_volume_failure(self.tree.get_volume_key(key)));
+        let root_failure = self.listings.failures.get("").map(|(_, error)| error);
+        let error = error.or(root_failure.filter(|error| !is_transient(error) && node.has_local_change()));
         let holder = self.lease_holders.holders.get(key);
         let (state, detail) = if let Some(problem) = self.scanner.problems.get(key) {
             (SyncFileState::Failed, problem.clone())

@@ -14,6 +14,7 @@ mod confirmed_paths;
 mod content;
 mod copies;
 mod damaged_manifests;
+mod deleted_volumes;
 mod directories;
 mod directory_moves;
 mod errors;

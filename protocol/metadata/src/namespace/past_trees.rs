@@ -84,7 +84,7 @@ impl Namespace {
         let mut directory = Directory::ROOT;
         for name in parent.iterate_names() {
             let location = self.locate_child(&directory, name)?;
-            let newest = self.read_named_version(&location, ReadPolicy { min_version: 0, ..policy }).await?;
+            let newest = self.read_retained_version(&location, ReadPolicy { min_version: 0, ..policy }).await?;
             let Some(newest) = newest else { return Ok(None) };
             let version = self.find_version_at(newest, time_ns, policy.timeout).await?;
             // A file retains the ID of a deleted directory that had its name, whose entries are all deleted.
@@ -94,7 +94,7 @@ impl Namespace {
             directory = child;
         }
         let location = self.locate_child(&directory, name)?;
-        Ok(self.read_named_version(&location, policy).await?.map(|version| (location, version)))
+        Ok(self.read_retained_version(&location, policy).await?.map(|version| (location, version)))
     }
 
     /// Returns the directories that are at `path` or were removed from it, newest first.
@@ -103,7 +103,7 @@ impl Namespace {
         for name in path.iterate_names() {
             for id in std::mem::take(&mut directories) {
                 let location = self.locate_child(&Directory::from_id(id, DrivePath::ROOT), name)?;
-                let Some(newest) = self.read_named_version(&location, policy).await? else { continue };
+                let Some(newest) = self.read_retained_version(&location, policy).await? else { continue };
                 directories.extend(newest.entry.directory_id);
                 // A removed directory keeps its name until another is moved there. One that moves away leaves no ID.
                 let last_version = newest.entry.get_last_part_version();
@@ -128,7 +128,7 @@ impl Namespace {
         let ((parent, name), policy) = (split_path(path)?, ReadPolicy { min_version: 0, ..policy });
         for id in self.list_former_directories(&parent, policy).await? {
             let location = self.locate_child(&Directory::from_id(id, parent.clone()), name)?;
-            if let Some(version) = self.read_named_version(&location, policy).await? {
+            if let Some(version) = self.read_retained_version(&location, policy).await? {
                 return Ok(Some((location, version)));
             }
         }
@@ -165,7 +165,9 @@ impl Namespace {
         };
         let (location, version) = found.ok_or_else(|| build_not_found(path, None))?;
         let kind = self.find_former_kind(&version, policy.timeout).await?;
-        Ok(VersionInfo { kind, ..self.describe_version(&location.parent, version.check_manifest()?) })
+        let info = self.describe_version(&location.parent, version.check_manifest()?);
+        let deleted = info.deleted || time_ns.is_none() && self.is_deleted_root(location.file_key);
+        Ok(VersionInfo { kind, deleted, ..info })
     }
 
     /// Returns the version that `path` had at `time_ns`, which may be a tombstone.
@@ -182,6 +184,9 @@ impl Namespace {
         let Some((location, newest)) = found else { return Ok(None) };
         let newest_version = newest.entry.version;
         match self.find_version_at(newest, time_ns, policy.timeout).await? {
+            Some(found) if self.is_deleted_root(found.file_key) => {
+                Ok((!self.is_absent_root(&found, time_ns, policy).await?).then_some((location, found)))
+            }
             Some(found) if found.entry.version == newest_version => {
                 self.confirm_newest(location, found, policy).await.map(Some)
             }
@@ -213,7 +218,7 @@ impl Namespace {
             };
         }
         loop {
-            let logs = self.list_logs(directory, cursor, length, policy).await?;
+            let logs = self.list_logs_at(directory, cursor, (length, time_ns), policy).await?;
             let entries = self.describe_logs(logs.entries, Some(time_ns), has_deleted, policy.timeout).await?;
             cursor = logs.next;
             if !entries.is_empty() || cursor.is_none() {

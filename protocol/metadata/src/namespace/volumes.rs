@@ -82,7 +82,9 @@ impl Namespace {
     /// Refuses a write to the root entry of a volume, or into a deleted volume.
     pub(crate) async fn check_volume_write(&self, path: &DrivePath, timeout: Duration) -> DriveResult<()> {
         if let Some(Volume { name, is_deleted: true, .. }) = self.find_volume(path) {
-            return Err(DriveError::InvalidRequest(format!("{name:?} is the reserved name of a deleted volume")));
+            return Err(DriveError::InvalidRequest(format!(
+                "{name:?} is the reserved name of a deleted volume. `meshdrive get -r --at TIME` fetches its former files"
+            )));
         }
         match self.is_volume_root(path, timeout).await {
             true => Err(DriveError::InvalidRequest(format!(
