@@ -149,3 +149,27 @@ async fn repeated_peer_remove_spares_a_replacement_until_the_peers_were_listed()
     assert!(!run_as_admin("peer list").await?.contains(name));
     Ok(())
 }
+
+#[tokio::test]
+async fn server_whose_removal_is_pending_administers_nothing() -> Result<()> {
+    let fleet = Fleet::launch(BINARY, create_spec(5, 1)).await?;
+    let (admin, server) = (&fleet.peers[0], &fleet.peers[4]);
+    // Each file has 3 holders, so the removed server has some of them.
+    for index in 0..20 {
+        fleet.peers[5].client.create(&format!("job/{index}"), "content").await?;
+    }
+    // The drain cannot end without these two.
+    fleet.peers[1..3].iter().try_for_each(|peer| peer.kill())?;
+    let site_pins = format!("pin --site {} job", server.spec.site);
+    let check_refusals = async {
+        wait_for_problem(server, "removal_pending").await?;
+        for command in ["unlock job/0", &site_pins, "invite zoe"] {
+            assert_error_contains(run_meshdrive(&server.data_directory, command).await, "is being removed");
+        }
+        Ok(())
+    };
+    tokio::select! {
+        result = run_meshdrive(&admin.data_directory, "peer remove server-4") => panic!("{result:?}"),
+        result = check_refusals => result,
+    }
+}

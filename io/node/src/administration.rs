@@ -105,8 +105,7 @@ impl Administration for Node {
     }
 
     async fn roll_back_files(&self, cursor: Option<FileId>) -> DriveResult<RollbackReport> {
-        let roster = self.roster.get_roster();
-        if roster.get_role_at(self.directory.peer_id, roster.version) != Some(Role::Admin) {
+        if self.roster.check_current_admin(self.directory.peer_id).is_err() {
             return Err(DriveError::Forbidden("only an admin may continue the files of a recovered home".to_owned()));
         }
         self.resaver.roll_back_files(cursor).await

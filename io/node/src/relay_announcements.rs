@@ -8,7 +8,7 @@ use meshdrive_consensus::membership::create_problem;
 use meshdrive_core::environment::{Environment, Method, Request, Table};
 use meshdrive_core::ids::PeerId;
 use meshdrive_core::interface::{DriveError, DriveResult, Problem, RelayAddress, RelayReport};
-use meshdrive_core::roster::{Peer, Role, Roster};
+use meshdrive_core::roster::{Peer, Roster};
 use meshdrive_roster::{RosterStore, validate_address};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
@@ -66,8 +66,7 @@ impl RelayAnnouncer {
     /// A wrong address cuts off a server, so only an admin's peer and a server of the same site may name one.
     fn may_announce(&self, sender: PeerId) -> bool {
         let topology = self.roster.get_topology();
-        topology.is_server(sender) && topology.is_local(sender)
-            || topology.roster.get_role_at(sender, topology.roster.version) == Some(Role::Admin)
+        topology.is_server(sender) && topology.is_local(sender) || self.roster.check_current_admin(sender).is_ok()
     }
 
     async fn store_announcement(&self, announcement: Option<Announcement>) -> DriveResult<()> {

@@ -8,7 +8,7 @@ use meshdrive_core::environment::{Method, Request};
 use meshdrive_core::ids::PeerId;
 use meshdrive_core::interface::{Drive, DriveError, DriveResult, PinAction, PinStatus, Problem, ServerPins};
 use meshdrive_core::path::DrivePath;
-use meshdrive_core::roster::{Peer, Role};
+use meshdrive_core::roster::Peer;
 use serde::{Deserialize, Serialize};
 
 use crate::Node;
@@ -36,11 +36,9 @@ impl Node {
 
     /// A pin fills a server's disk and its site's link, so only an admin may change it.
     fn check_pin_permission(&self, peer: PeerId) -> DriveResult<()> {
-        let roster = self.roster.get_roster();
-        match roster.get_role_at(peer, roster.version) {
-            Some(Role::Admin) => Ok(()),
-            _ => Err(DriveError::Forbidden("only an admin may list or change the pins of a site".to_owned())),
-        }
+        self.roster.check_current_admin(peer).map_err(|error| {
+            DriveError::Forbidden(format!("only an admin may list or change the pins of a site: {error}"))
+        })
     }
 
     async fn apply_pin_action(&self, sender: PeerId, action: PinAction) -> DriveResult<Vec<PinStatus>> {

@@ -15,7 +15,6 @@ use meshdrive_core::entry::Entry;
 use meshdrive_core::environment::{Environment, Method, Request, Table};
 use meshdrive_core::ids::PeerId;
 use meshdrive_core::record::Record;
-use meshdrive_core::roster::Role;
 use meshdrive_drive::Services;
 use meshdrive_roster::RosterStore;
 use parking_lot::Mutex;
@@ -93,8 +92,7 @@ impl MassChangeCounter {
     }
 
     fn is_admin(&self, peer: PeerId) -> bool {
-        let roster = self.roster.get_roster();
-        roster.get_role_at(peer, roster.version) == Some(Role::Admin)
+        self.roster.check_current_admin(peer).is_ok()
     }
 
     fn queue_head(&self, &HeadChange { head, previous_head, is_pulled }: &HeadChange) {

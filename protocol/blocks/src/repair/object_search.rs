@@ -13,7 +13,6 @@ use meshdrive_core::content::{REPLICA_COUNT, TreeRoot};
 use meshdrive_core::content_tree::list_children;
 use meshdrive_core::environment::{Method, Request};
 use meshdrive_core::ids::{FileKey, ObjectId, PeerId};
-use meshdrive_core::roster::Role;
 use serde::{Deserialize, Serialize};
 
 use crate::repair::{PAGE_LENGTH, Repair};
@@ -88,8 +87,7 @@ impl Repair {
         sender: PeerId,
         SearchRequest { object_ids, mut cursor }: SearchRequest,
     ) -> <SearchRequest as Request>::Reply {
-        let roster = self.roster.get_roster();
-        (roster.get_role_at(sender, roster.version) == Some(Role::Admin)).then_some(())?;
+        self.roster.check_current_admin(sender).ok()?;
         let mut search = TreeSearch::default();
         for id in object_ids.into_iter().take(MAX_REQUEST_OBJECTS) {
             search.object_ids.extend(self.store.is_retained(Retention::Replica, id).then_some(id));

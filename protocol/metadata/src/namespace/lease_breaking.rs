@@ -7,7 +7,6 @@
 use meshdrive_consensus::paxos::{CommitRequest, Draft, LeaseClaim, QueueWait, Step};
 use meshdrive_core::interface::{DriveError, DriveResult, WriteOptions};
 use meshdrive_core::path::DrivePath;
-use meshdrive_roster::check_admin;
 
 use crate::namespace::resolution::Directory;
 use crate::namespace::{BaseRule, Namespace, PendingWrite};
@@ -17,7 +16,8 @@ impl Namespace {
     ///
     /// A retry with the idempotency key in `options` ends no lease that was acquired after the first call.
     pub async fn break_lease(&self, path: &DrivePath, options: WriteOptions) -> DriveResult<()> {
-        check_admin(&self.roster.get_roster(), self.environment.peer_id)
+        self.roster
+            .check_current_admin(self.environment.peer_id)
             .map_err(|error| DriveError::Forbidden(error.to_string()))?;
         let WriteOptions { idempotency_key, timeout, .. } = options;
         if idempotency_key.is_none() && self.get_lease_holder(path, timeout).await?.is_none() {

@@ -186,9 +186,9 @@ fn check_enrolment(state: &LogState, enrolment: &Enrolment, verifier: &dyn Signe
 }
 
 /// Checks that `peer` belongs to an admin and is not being removed, so that nobody can resist their own removal.
-fn check_remaining_admin(state: &LogState, peer: PeerId) -> Result<(), RosterError> {
+pub(crate) fn check_remaining_admin(state: &LogState, peer: PeerId) -> Result<(), RosterError> {
     let is_leaving = state.roster.get_peer(peer).is_some_and(|peer| state.pending_removal.includes_peer(peer));
-    require!(!is_leaving, Forbidden, "a peer that is being removed cannot change the membership");
+    require!(!is_leaving, Forbidden, "a peer that is being removed cannot administer the drive");
     check_admin(&state.roster, peer)
 }
 

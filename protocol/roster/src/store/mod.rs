@@ -39,7 +39,7 @@ use crate::lost::LostStatement;
 use crate::removal::Removal;
 use crate::roles::check_admin;
 use crate::state::LogState;
-use crate::state::rules::check_change;
+use crate::state::rules::{check_change, check_remaining_admin};
 use crate::ticket::TicketTerms;
 
 /// Big-endian slot to record, from slot 2.
@@ -165,6 +165,11 @@ impl RosterStore {
     /// Returns who will be removed once their servers are drained.
     pub fn get_pending_removal(&self) -> Removal {
         self.log.lock().pending_removal.clone()
+    }
+
+    /// Checks that `peer` may administer the drive now: it belongs to an admin, and is not being removed.
+    pub fn check_current_admin(&self, peer: PeerId) -> Result<(), RosterError> {
+        check_remaining_admin(&self.log.lock(), peer)
     }
 
     /// Returns each ticket that is neither spent nor revoked, with its number of uses. It may have expired.

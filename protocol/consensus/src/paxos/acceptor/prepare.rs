@@ -10,7 +10,6 @@ use meshdrive_core::certificate::{CertifiedRecord, IncarnationVector};
 use meshdrive_core::environment::wait_until;
 use meshdrive_core::ids::{PeerId, RequestId, Slot};
 use meshdrive_core::record::{LogId, SignedRecord};
-use meshdrive_core::roster::Role;
 
 use super::{Acceptor, AdmittedShard};
 use crate::paxos::history::list_request_ids;
@@ -53,11 +52,7 @@ impl Acceptor {
         let (log, ballot) = (request.body.read.log, request.body.ballot);
         self.check_ballot(sender, &request, log, ballot)?;
         if request.body.claim == LeaseClaim::Overriding {
-            let roster = self.roster.get_roster();
-            require!(
-                roster.get_role_at(sender, roster.version) == Some(Role::Admin),
-                "only an admin can break a lease"
-            );
+            require!(self.roster.check_current_admin(sender).is_ok(), "only an admin can break a lease");
         }
         let (incarnations, view) = match self.try_promise(&request)? {
             Some(answer) => answer,

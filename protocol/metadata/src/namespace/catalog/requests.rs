@@ -273,7 +273,9 @@ impl Catalog {
             if token.is_none() { self.update_scopes(path, homes, timeout).await? } else { Default::default() };
         let reply = self.scan_tables(&request, omitted, guard).await;
         // The sync may have brought the sender's removal, and names that were saved after it.
-        match roster.get_roster().may_read(sender, DirectoryId::ROOT) && self.find_closed_volume(path).is_none() {
+        let roster = roster.get_roster();
+        let is_locked_out = roster.get_peer(sender).is_none_or(|peer| roster.locked_out_members.contains(&peer.member));
+        match !is_locked_out && roster.may_read(sender, DirectoryId::ROOT) && self.find_closed_volume(path).is_none() {
             true => reply,
             false => Err(DriveError::Forbidden("this peer was removed from the drive, or has no access".to_owned())),
         }
