@@ -436,3 +436,26 @@ time.sleep(60)";
     }
     Ok(())
 }
+
+#[tokio::test]
+#[ignore = "needs FUSE"]
+async fn failed_save_of_a_shell_builtin_is_retried() -> Result<()> {
+    let (fleet, ana, ben) = launch_mounted_drive().await?;
+    ana.run_script("echo old > drive/replaced; echo old > drive/appended").await?;
+    let mut commands = Vec::new();
+    for redirection in ["> drive/replaced", ">> drive/appended"] {
+        let script = format!("{{ echo new; echo ready >&3; read line || :; }} 3>&1 {redirection}; :");
+        commands.push(ana.spawn_command(&format!("bash -c '{script}'"))?);
+        commands.last_mut().unwrap().read_until("ready").await?;
+    }
+    fleet.peers[4].kill()?;
+    for command in &mut commands {
+        assert_eq!(command.wait_for_exit_code().await?, Some(0));
+    }
+    fleet.peers[4].start()?;
+    fleet.peers[4].wait_until_ready().await?;
+    ana.retry_script("[ $(meshdrive unsaved --json | wc -l) = 0 ]").await?;
+    let script = "for name in replaced appended; do meshdrive cat --consistency latest $name; done";
+    assert_eq!(ben.run_script(script).await?, "new\nold\nnew\n");
+    Ok(())
+}

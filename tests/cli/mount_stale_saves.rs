@@ -758,3 +758,51 @@ async fn stale_draft_with_a_long_history_of_a_colleagues_appends_is_no_rotation(
     }
     Ok(())
 }
+
+const WRITE_TABLE: &str = "for index in $(seq 20); do echo station $index height $((index * 7)); done";
+
+/// Replaces a value of the file `name`, and waits until the mount of `reader` shows that.
+async fn edit_table(author: &MountedUser, reader: &MountedUser, name: &str) -> Result<()> {
+    let edit = "sed 's/height 35/levelled by ben/'";
+    author.run_script(&format!("{WRITE_TABLE} | {edit} | meshdrive put --force - {name}")).await?;
+    reader.retry_script(&format!("grep -c 'by ben' drive/{name}")).await.map(drop)
+}
+
+#[tokio::test]
+#[ignore = "needs FUSE"]
+async fn copy_from_get_counts_after_an_own_save_on_the_mount() -> Result<()> {
+    let (_fleet, ana, ben) = launch_mounted_drive().await?;
+    ana.run_script("echo draft > drive/plan").await?;
+    ben.run_script(&format!("{WRITE_TABLE} | meshdrive put --force - plan")).await?;
+    ana.run_script("meshdrive get --min-version 2 plan; echo ana >> plan").await?;
+    edit_table(&ben, &ana, "plan").await?;
+    ana.run_script("cp plan drive/plan").await?;
+    assert!(read_latest(&ben, "plan (version 3 by user-1)").await?.contains("by ben"));
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs FUSE"]
+async fn retry_of_a_stale_save_leaves_the_conflict_copy_that_the_save_would_have_left() -> Result<()> {
+    let (fleet, ana, ben) = launch_mounted_drive().await?;
+    ana.run_script(&format!("{WRITE_TABLE} > stale; cp stale drive/stale; cp stale drive/current")).await?;
+    ana.run_script("sed 's/height 35/levelled by ben/' stale > current").await?;
+    let mut commands = Vec::new();
+    for name in ["stale", "current"] {
+        edit_table(&ben, &ana, name).await?;
+        let script = format!("{{ cat {name}; /bin/echo ana; echo ready >&3; read line || :; }} 3>&1 > drive/{name}");
+        commands.push(ana.spawn_command(&format!("bash -c '{script}'"))?);
+        commands.last_mut().unwrap().read_until("ready").await?;
+    }
+    fleet.peers[4].kill()?;
+    for command in &mut commands {
+        assert_eq!(command.wait_for_exit_code().await?, Some(0));
+    }
+    fleet.peers[4].start()?;
+    fleet.peers[4].wait_until_ready().await?;
+    ana.retry_script("[ $(meshdrive unsaved --json | wc -l) = 0 ]").await?;
+    assert_eq!(list_conflict_copies(&ben).await?, ["stale (version 2 by user-1)"]);
+    assert!(read_latest(&ben, "stale (version 2 by user-1)").await?.contains("by ben"));
+    assert!(read_latest(&ben, "stale").await?.contains("ana") && read_latest(&ben, "current").await?.contains("ana"));
+    Ok(())
+}

@@ -192,3 +192,58 @@ async fn directory_that_another_program_of_the_user_has_replaced_leaves_no_copy(
     }
     assert_eq!(drive.get_laptop().client.list_directory("job").collect_pages().await.unwrap().len(), 1);
 }
+
+/// Returns 20 lines, in which the colleague has changed each of `changed_indexes`.
+pub fn build_table(changed_indexes: &[usize]) -> String {
+    let format_line = |index| match changed_indexes.contains(&index) {
+        true => format!("station {index} was levelled again\n"),
+        false => format!("station {index} height {}\n", index * 7),
+    };
+    (0..20).map(format_line).collect()
+}
+
+/// Saves [`build_table`] as the colleague, and waits until the laptop shows it. Returns the new etag.
+pub async fn save_table(drive: &TestDrive, path: &str, base_etag: Option<&str>, changed_indexes: &[usize]) -> String {
+    let (colleague, text) = (drive.get_colleague(), build_table(changed_indexes));
+    let saved = match base_etag {
+        Some(etag) => colleague.overwrite(path, etag, text).await.unwrap(),
+        None => colleague.create(path, text).await.unwrap(),
+    };
+    drive.get_laptop().client.read_metadata(path).with_min_version(saved.version).await.unwrap();
+    saved.etag
+}
+
+/// Uploads `text` with another program of the user, and returns the new etag.
+async fn upload_file(drive: &TestDrive, path: &str, text: &str) -> String {
+    drive.create_client("uploader").expect_status(201, &format!("PUT {path}"), &[], text).await;
+    drive.get_colleague().read(path).with_consistency(Consistency::Latest).await.unwrap().etag
+}
+
+#[tokio::test]
+async fn lock_is_no_read_of_the_colleagues_version() {
+    let drive = TestDrive::start_fleet().await;
+    let fetched_etag = save_table(&drive, "fetched", None, &[]).await;
+    drive.get_laptop().client.read("fetched").await.unwrap();
+    let uploaded_etag = upload_file(&drive, "uploaded", &build_table(&[])).await;
+    let editor = drive.create_client("editor");
+    for (name, etag) in [("fetched", fetched_etag), ("uploaded", uploaded_etag)] {
+        save_table(&drive, name, Some(&etag), &[5]).await;
+        let token = editor.expect_status(200, &format!("LOCK {name}"), &[], LOCK_BODY).await.lock_token;
+        let text = build_table(&[]) + "a new row\n";
+        editor.expect_status(204, &format!("PUT {name}"), &[("if", &format!("({token})"))], &text).await;
+        assert_eq!(drive.read_latest(&format!("{name} (version 2 by ops)")).await, Some((1, build_table(&[5]))));
+    }
+}
+
+#[tokio::test]
+async fn version_from_another_interface_counts_after_an_own_save() {
+    let drive = TestDrive::start_fleet().await;
+    let etag = upload_file(&drive, "plan", "draft").await;
+    let etag = save_table(&drive, "plan", Some(&etag), &[]).await;
+    drive.get_laptop().client.read("plan").await.unwrap();
+    save_table(&drive, "plan", Some(&etag), &[5]).await;
+    let uploader = drive.create_client("uploader");
+    uploader.expect_status(200, "GET plan", &[], "").await;
+    uploader.expect_status(204, "PUT plan", &[], &(build_table(&[]) + "a new row\n")).await;
+    assert_eq!(drive.read_latest("plan (version 3 by ops)").await, Some((1, build_table(&[5]))));
+}

@@ -3,6 +3,7 @@
 use futures::future::join_all;
 use meshdrive_testbed::{Consistency, retry_until_ok};
 
+use crate::bases::{build_table, save_table};
 use crate::drive::{TEST_TIMEOUT, TestDrive};
 use crate::resources::list_latest;
 
@@ -122,4 +123,27 @@ async fn outage_after_the_first_change_leaves_no_part_of_the_replaced_directory(
     };
     let entries = retry_until_ok(TEST_TIMEOUT, list_entries).await.unwrap();
     assert_eq!(Vec::from_iter(entries.into_iter().map(|entry| entry.name)), ["plan"]);
+}
+
+#[tokio::test]
+async fn replaced_directory_keeps_a_conflict_copy_of_exactly_the_members_that_the_user_has_not_seen() {
+    let drive = TestDrive::start_fleet().await;
+    let client = drive.create_client("explorer");
+    for method in ["COPY", "MOVE"] {
+        client.expect_status(201, &format!("MKCOL new-{method}"), &[], "").await;
+        for (name, changed_indexes) in [("current", &[5][..]), ("stale", &[])] {
+            let path = format!("{method}/{name}");
+            let etag = save_table(&drive, &path, None, &[]).await;
+            drive.get_laptop().client.read(&path).await.unwrap();
+            save_table(&drive, &path, Some(&etag), &[5]).await;
+            let text = build_table(changed_indexes) + "a new row\n";
+            client.expect_status(201, &format!("PUT new-{path}"), &[], &text).await;
+        }
+        let destination = format!("/dav/{method}");
+        client.expect_status(204, &format!("{method} new-{method}"), &[("destination", &destination)], "").await;
+        assert_eq!(list_latest(&drive, method).await, ["current", "stale", "stale (version 2 by ops)"]);
+        let copy = drive.read_latest(&format!("{method}/stale (version 2 by ops)")).await;
+        assert_eq!(copy, Some((1, build_table(&[5]))));
+    }
+    assert_eq!(list_latest(&drive, "new-COPY").await, ["current", "stale"]);
 }

@@ -54,6 +54,8 @@ pub trait ProcessTable: Send + Sync {
     async fn get_program_name(&self, thread_id: u32) -> String;
     /// Returns false if the thread is known to be in another call than a rename, and not to be preparing one as `mv` does.
     async fn may_be_renaming(&self, thread_id: u32) -> bool;
+    /// Returns whether the thread is known to be in `dup2` or `dup3`. The kernel discards the result of the `close` in them.
+    async fn is_replacing_descriptor(&self, thread_id: u32) -> bool;
     /// Returns the program and the arguments of `process`, each without its directory.
     async fn list_argument_names(&self, process: ProcessKey) -> Vec<String>;
     /// Returns whether `process` has mapped a file whose name begins with `library_name`.

@@ -3,6 +3,7 @@
 //! Each edit is a directory with its content and, written last, its record. Both are encrypted under keys that derive from
 //! the user's key file, which is independent of any peer, so that an edit outlives a lost data directory.
 
+pub(crate) mod decision;
 pub(crate) mod provisional;
 pub(crate) mod units;
 
@@ -80,6 +81,9 @@ pub struct UnsavedEdit {
     /// The SHA-256 hash of the content outside `missing_ranges`. An edit in format 2 has none.
     #[serde(default)]
     pub(crate) checksum: Option<Vec<u8>>,
+    /// What the saver had of the file when the save failed. An append or a creation has none.
+    #[serde(default)]
+    pub(crate) evidence: Option<decision::KeptEvidence>,
 }
 
 impl UnsavedEdit {
@@ -354,6 +358,7 @@ mod tests {
             is_interrupted: false,
             is_unreported: false,
             checksum: None,
+            evidence: None,
         }
     }
 

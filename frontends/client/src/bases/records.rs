@@ -1,9 +1,9 @@
 //! What one user and one of their programs know of one file.
 
-use meshdrive_core::interface::Etag;
+use meshdrive_core::interface::{Etag, VersionInfo};
 use serde::{Deserialize, Serialize};
 
-use super::base_etag::find_own_version;
+use super::base_etag::{BaseEtag, find_own_version};
 
 /// Beyond this, the oldest and the newest etags stay. An edit of one between them still lacks the later changes.
 const MAX_READ_ETAGS: usize = 4;
@@ -34,6 +34,29 @@ impl Bases {
     /// Records that the reader may have the version with `etag`. Unlike a read, that can cause no refusal.
     pub fn record_possession(&mut self, etag: &str) {
         self.held_etag = Some(etag.to_owned());
+    }
+
+    /// Returns whether `current` follows the reader's last save by over one version, which the reader may have had
+    /// through another interface.
+    pub fn has_skipped_versions(&self, current: &VersionInfo) -> bool {
+        self.held_etag.as_deref().and_then(find_own_version).is_some_and(|version| version + 1 < current.version)
+    }
+
+    /// Records that the reader has had `possession` through another interface, if that is a version of the file of
+    /// `current` after the reader's last save.
+    pub fn record_later_possession(&mut self, possession: BaseEtag, current: &VersionInfo) {
+        let known_etags = self.held_etag.iter().chain(&self.superseded_etag);
+        if possession.other_file_id.is_none_or(|file_id| file_id == current.file_id)
+            && known_etags.filter_map(|etag| find_own_version(etag)).max() < Some(possession.etag.get_version())
+            && possession.etag != Etag::UNMATCHED
+        {
+            self.superseded_etag = Some(possession.etag.to_string());
+        }
+    }
+
+    /// Returns whether the reader has saved or locked a version, and has never read one.
+    pub fn has_only_held_version(&self) -> bool {
+        self.held_etag.is_some() && !self.has_read
     }
 
     /// Records that a conflict copy has the colleague's changes that the reader's earlier versions lack.
@@ -103,7 +126,7 @@ impl Bases {
 }
 
 /// The [`Bases`] of one file for a user, and for the program of that user which makes a request.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FileBases {
     /// Covers all programs, since content passes between them through local copies and pipes.
     pub user: Bases,

@@ -3,7 +3,8 @@
 use futures::{StreamExt, TryStreamExt, stream};
 use meshdrive_client::trees::stream_history;
 use meshdrive_client::{
-    Bases, ConflictCopy, Evidence, FileBases, Lineage, SaveDecision, decide_save, list_ancestors, rebase_path,
+    Bases, ConflictCopy, EarlierNames, Evidence, FileBases, Lineage, SaveDecision, decide_save, list_ancestors,
+    rebase_path,
 };
 use meshdrive_core::interface::{
     DEFAULT_TIMEOUT, DriveError, DriveResult, Etag, FileKind, MoveTracing, ReadOptions, VersionInfo,
@@ -67,7 +68,8 @@ impl WebDav {
         }
     }
 
-    /// Gives a user with no base of `replaced` the one from [`Self::find_distant_base`]. It can cause a copy, and no refusal.
+    /// Gives a user with no base of `replaced` the one from [`Self::find_distant_base`], and one who has saved it a later
+    /// version from another interface. Either can cause a copy, and no refusal.
     pub(crate) async fn add_distant_base(
         &self,
         request: &DavRequest,
@@ -78,6 +80,11 @@ impl WebDav {
             && let Some(etag) = self.find_distant_base(request, replaced).await?
         {
             bases.inherit_bases(FileBases { user: Bases::from_save(&etag), program: Bases::default() }, "none");
+        } else if bases.user.has_skipped_versions(replaced) {
+            let (interface, names) = (request.client.get_interface(), EarlierNames::from_entry(replaced));
+            if let Some(etag) = self.possessions.search_names(&*self.drive, interface, replaced, &names).await {
+                bases.user.record_later_possession(etag.as_str().into(), replaced);
+            }
         }
         Ok(())
     }
@@ -155,6 +162,18 @@ impl WebDav {
     ) -> DriveResult<()> {
         let displaced = self.get_lineage().find_displaced_directory(to).await?;
         let Some(displaced) = displaced.filter(|displaced| displaced.fold() != from.fold()) else { return Ok(()) };
+        self.copy_replaced_files(request, from, &displaced, from).await
+    }
+
+    /// Decides each file below the directory `source` as a save in place of its namesake below `replaced_directory`, and
+    /// saves the conflict copies at the same relative paths below `output_directory`.
+    pub(crate) async fn copy_replaced_files(
+        &self,
+        request: &DavRequest,
+        source: &DrivePath,
+        replaced_directory: &DrivePath,
+        output_directory: &DrivePath,
+    ) -> DriveResult<()> {
         let copy_file = async |path: DrivePath, displaced_path: DrivePath| {
             let mut evidence = self.describe_displaced_file(request, &displaced_path).await?;
             let Some(replaced) = evidence.replaced.clone().filter(|_| !evidence.older_versions.is_empty()) else {
@@ -169,13 +188,14 @@ impl WebDav {
             if decide_save(&evidence) != SaveDecision::SaveWithCopy {
                 return Ok(());
             }
+            let path = rebase_path(&path, source, output_directory).unwrap_or(path);
             match ConflictCopy::save_version(&*self.drive, &VersionInfo { path, ..replaced }, DEFAULT_TIMEOUT).await {
                 // Its content has expired.
                 Err(DriveError::NotFound { .. }) => Ok(()),
                 result => result.map(drop),
             }
         };
-        let files = self.get_lineage().pair_displaced_files(from, &displaced).await?;
+        let files = self.get_lineage().pair_displaced_files(source, replaced_directory).await?;
         let copies =
             Vec::from_iter(files.into_iter().map(|(file, displaced_path)| copy_file(file.path, displaced_path)));
         stream::iter(copies).buffer_unordered(MAX_CONCURRENT_COMPARISONS).boxed().try_collect().await

@@ -125,10 +125,16 @@ impl WebDav {
             (Some(replaced), _) => self.add_distant_base(request, replaced, &mut known.bases).await?,
             (None, _) => {}
         }
+        // A lock is no read. So if the program has its base from one, it may still save whatever the user has had.
+        let has_only_locked = known.last_save.is_none() && known.bases.program.has_only_held_version();
+        let user_bases = has_only_locked.then(|| FileBases { user: known.bases.user.clone(), ..FileBases::default() });
         // Unlike the processes on one mount, two clients share no lock files, and may be on different machines.
         known.bases.ignore_other_programs_saves();
         let mut evidence = known.bases.gather_evidence(&*self.drive, path, current, DEFAULT_TIMEOUT).await?;
         evidence.check_refusal()?;
+        if let Some(bases) = user_bases {
+            evidence.add_doubt(bases.gather_evidence(&*self.drive, path, current, DEFAULT_TIMEOUT).await?);
+        }
         self.exclude_own_replacements(request, target, &mut evidence);
         evidence.add_doubt(self.gather_host_evidence(request, target).await?);
         if let Some(current) = current {

@@ -7,7 +7,9 @@ use meshdrive_core::path::DrivePath;
 
 use super::lineage::Trace;
 use super::{CallerHistory, format_partial_key};
+use crate::UnsavedEdit;
 use crate::processes::Caller;
+use crate::unsaved::decision::KeptEvidence;
 
 /// Returns whether git changes one of its own files. It reads them under its lock files and keeps no copy between runs,
 /// so only the process's reads count. It would take a conflict copy for a broken reference.
@@ -30,10 +32,18 @@ impl CallerHistory {
         let bases = self.get_bases(caller, current);
         let (has_base, is_known) =
             (bases.user.has_save_or_inherited_base(), bases.is_known_to_user(&current.etag.to_string()));
-        if has_base && (is_known || current.peer == self.own_peer)
-            || self.traced_etags.lock().contains_key(&current.etag)
-            || is_repository_change(caller, &current.path)
+        if self.traced_etags.lock().contains_key(&current.etag) || is_repository_change(caller, &current.path) {
+            return Ok(());
+        }
+        if bases.user.has_skipped_versions(current)
+            && !bases.has_had_own_changes(&current.etag.to_string())
+            && let Some(etag) = self.lineage.find_possession(current, false).await?
         {
+            self.update_bases(caller, current, |bases| {
+                bases.user.record_later_possession(etag.as_str().into(), current);
+            });
+        }
+        if has_base && (is_known || current.peer == self.own_peer) {
             return Ok(());
         }
         // Only the statement that the user has never had the file needs the whole history.
@@ -114,11 +124,15 @@ impl CallerHistory {
         self.get_bases(caller, current).check_removal(&*self.drive, current, self.timeout).await
     }
 
-    /// Returns the base with which a failed replacement of `current` is kept. If it may rest on an older version, a retry
-    /// must be refused.
-    pub fn select_kept_base(&self, caller: Caller, current: &VersionInfo) -> Etag {
+    /// Gives `edit`, a failed change of `current` by `caller`, the bases by which its retry is decided.
+    pub fn attach_update_bases(&self, edit: &mut UnsavedEdit, caller: Caller, current: &VersionInfo) {
+        edit.evidence = Some(KeptEvidence::Update(self.get_bases(caller, current)));
+    }
+
+    /// As [`Self::attach_update_bases`], for a replacement. If it may rest on an older version, a retry must be refused.
+    pub fn attach_replacement_bases(&self, edit: &mut UnsavedEdit, caller: Caller, current: &VersionInfo) {
         let (bases, etag) = (self.get_bases(caller, current), current.etag.to_string());
-        match bases.find_older_base(&etag) {
+        let base_etag = match bases.find_older_base(&etag) {
             Some(older_etag) => older_etag.as_str().into(),
             None if bases.has_saved_other_version(&etag)
                 && !bases.has_had_own_changes(&etag)
@@ -127,7 +141,9 @@ impl CallerHistory {
                 Etag::UNMATCHED
             }
             None => current.etag,
-        }
+        };
+        edit.base_etag = Some(base_etag);
+        edit.evidence = (!is_repository_change(caller, &current.path)).then_some(KeptEvidence::Replacement(bases));
     }
 
     /// Describes a save in place of `replaced`. `is_removed` says that this save creates the file again.

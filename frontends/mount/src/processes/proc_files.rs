@@ -24,6 +24,26 @@ const LOCK_LIST_READS: usize = 10;
 /// The numbers of `rename`, `renameat` and `renameat2`, for 64-bit and then for 32-bit programs.
 const RENAME_CALLS: &[i64] =
     if cfg!(target_arch = "x86_64") { &[82, 264, 316, 38, 302, 353] } else { &[38, 276, 329, 382] };
+/// The numbers of `dup2` and `dup3` for 64-bit programs.
+const DUP_CALLS: &[i64] = if cfg!(target_arch = "x86_64") {
+    &[33, 292]
+} else if cfg!(target_arch = "aarch64") {
+    &[24]
+} else {
+    &[]
+};
+
+/// Returns the number of the thread's system call. The kernel shows it once the thread waits for the mount's reply.
+fn read_call_number(thread_id: u32) -> ProcResult<Option<i64>> {
+    for _ in 0..MAX_CALL_READS {
+        let text = std::fs::read_to_string(format!("/proc/{thread_id}/syscall"))?;
+        if let Some(Ok(number)) = text.split(' ').next().map(str::parse) {
+            return Ok(Some(number));
+        }
+        std::thread::sleep(CALL_READ_INTERVAL);
+    }
+    Ok(None)
+}
 
 /// Unlike `stat`, `status` does not block during `execve`. `procfs` rejects it if the kernel has truncated the program's
 /// name inside a character.
@@ -116,17 +136,13 @@ impl ProcessTable for ProcFiles {
             if program_name == "mv" || program_name.starts_with("iou-wrk") {
                 return Ok(false);
             }
-            // The kernel shows the call once the thread has begun to wait for the mount's reply.
-            for _ in 0..MAX_CALL_READS {
-                let text = std::fs::read_to_string(format!("/proc/{thread_id}/syscall"))?;
-                if let Some(Ok(number)) = text.split(' ').next().map(str::parse) {
-                    return Ok(!RENAME_CALLS.contains(&number));
-                }
-                std::thread::sleep(CALL_READ_INTERVAL);
-            }
-            Ok(false)
+            Ok(read_call_number(thread_id)?.is_some_and(|number| !RENAME_CALLS.contains(&number)))
         });
         !is_other_call.await
+    }
+
+    async fn is_replacing_descriptor(&self, thread_id: u32) -> bool {
+        query_proc(move || Ok(read_call_number(thread_id)?.is_some_and(|number| DUP_CALLS.contains(&number)))).await
     }
 
     async fn list_argument_names(&self, process: ProcessKey) -> Vec<String> {

@@ -39,6 +39,10 @@ impl ProcessTable for SimulatedProcesses {
         String::new()
     }
 
+    async fn is_replacing_descriptor(&self, _: u32) -> bool {
+        false
+    }
+
     async fn may_be_renaming(&self, _: u32) -> bool {
         true
     }

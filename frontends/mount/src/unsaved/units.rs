@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::TryStreamExt;
 use meshdrive_client::shapefile::{FIRST_INDEX_PART, PART_COUNT, PartName};
-use meshdrive_client::{find_moved_path, retry_write, write_on_same_content};
+use meshdrive_client::{SavePlan, find_moved_path, retry_write, write_on_same_content};
 use meshdrive_core::interface::{
-    Attributes, Consistency, DriveError, DriveResult, FileSetPart, PartChange, ReadOptions, VersionInfo, WriteMode,
+    Attributes, BaseKind, Consistency, DriveError, DriveResult, FileSetPart, PartChange, ReadOptions, VersionInfo,
     WriteOptions,
 };
 use meshdrive_core::path::DrivePath;
@@ -103,9 +103,13 @@ impl UnsavedStore {
         let idempotency_key =
             (base == RetryBase::Original && !has_separate_saves).then(|| edits[0].idempotency_key.clone());
         let options = WriteOptions { idempotency_key, timeout: self.timeout, ..WriteOptions::default() };
+        let plan = match base {
+            RetryBase::Original => self.plan_retry(&edits).await?,
+            RetryBase::Newest | RetryBase::Version(_) => SavePlan::new(BaseKind::Named),
+        };
         let result = match &edits[..] {
-            [edit] if edit.unit.is_none() => self.save_file(edit, options).await,
-            edits => self.save_file_set(edits, options).await,
+            [edit] if edit.unit.is_none() => self.save_file(edit, &plan, options).await,
+            edits => self.save_file_set(edits, &plan, options).await,
         };
         let versions = match result {
             // Each change has its own key, so the save that seemed to fail was applied.
@@ -166,7 +170,11 @@ impl UnsavedStore {
         Ok(edit)
     }
 
-    async fn find_version(&self, path: &DrivePath, version: Option<u64>) -> DriveResult<Option<VersionInfo>> {
+    pub(super) async fn find_version(
+        &self,
+        path: &DrivePath,
+        version: Option<u64>,
+    ) -> DriveResult<Option<VersionInfo>> {
         let options =
             ReadOptions { consistency: Consistency::Latest, version, timeout: self.timeout, ..ReadOptions::default() };
         match self.drive.get_info(path, options).await {
@@ -175,17 +183,22 @@ impl UnsavedStore {
         }
     }
 
-    async fn save_file(&self, edit: &UnsavedEdit, options: WriteOptions) -> Result<Vec<VersionInfo>> {
+    async fn save_file(&self, edit: &UnsavedEdit, plan: &SavePlan, options: WriteOptions) -> Result<Vec<VersionInfo>> {
         let content = Arc::new(self.complete_content(edit).await?);
         let options = WriteOptions { base_etag: edit.base_etag, attributes: edit.attributes.clone(), ..options };
         let save = write_on_same_content(&*self.drive, options, |options| {
-            self.drive.write_file(&edit.path, WriteMode::Replace, stream_content(Arc::clone(&content), edit), options)
+            plan.write_file(&*self.drive, &edit.path, stream_content(Arc::clone(&content), edit), options)
         });
         Ok(vec![save.await?])
     }
 
     /// Saves `edits`, and deletes the spatial indexes that describe another state of their shapefile.
-    async fn save_file_set(&self, edits: &[UnsavedEdit], options: WriteOptions) -> Result<Vec<VersionInfo>> {
+    async fn save_file_set(
+        &self,
+        edits: &[UnsavedEdit],
+        plan: &SavePlan,
+        options: WriteOptions,
+    ) -> Result<Vec<VersionInfo>> {
         let (mut contents, mut old_indexes) = (Vec::new(), Vec::new());
         for edit in edits {
             contents.push(Arc::new(self.complete_content(edit).await?));
@@ -198,8 +211,13 @@ impl UnsavedStore {
             }
         }
         let save = retry_write(options, |options| {
-            let create_part = |path: &DrivePath, base_etag, attributes, change, body| {
-                Ok(FileSetPart { path: path.clone(), base_etag, lease_epoch: None, attributes, change, body })
+            let create_part = |path: &DrivePath, base_etag, attributes, change, body| FileSetPart {
+                path: path.clone(),
+                base_etag,
+                lease_epoch: None,
+                attributes,
+                change,
+                body,
             };
             let writes = edits.iter().zip(&contents).map(|(edit, content)| {
                 let body = stream_content(Arc::clone(content), edit);
@@ -208,7 +226,7 @@ impl UnsavedStore {
             let deletions = old_indexes.iter().map(|info| {
                 create_part(&info.path, Some(info.etag), Attributes::default(), PartChange::Delete, Bytes::new().into())
             });
-            self.drive.write_file_set(stream::iter(Vec::from_iter(writes.chain(deletions))).boxed(), options)
+            plan.write_file_set(&*self.drive, Vec::from_iter(writes.chain(deletions)), options)
         });
         Ok(save.await?.into_iter().filter(|info| !info.deleted).collect())
     }

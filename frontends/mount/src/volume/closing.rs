@@ -102,8 +102,11 @@ impl Volume {
         }
         // A shell ignores the result of its `close`, after that of its command has succeeded. So do GDAL and
         // Windows.
-        writer.is_result_ignored =
-            writer.provisional_edit.is_some() || is_exiting || file.is_layer_rewrite() || self.is_gateway();
+        writer.is_result_ignored = writer.provisional_edit.is_some()
+            || is_exiting
+            || file.is_layer_rewrite()
+            || self.is_gateway()
+            || writer.has_changes() && self.processes.is_replacing_descriptor(thread_id).await;
         // The kernel sends the release after `close` has returned. By then a colleague must be able to write.
         let result = match is_only_handle && (!is_still_open || file.is_layer) {
             true => self.save_and_release(file.opener, &file.inode, writer).await,

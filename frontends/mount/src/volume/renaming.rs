@@ -344,9 +344,9 @@ impl Volume {
         };
         let reason = format!("{error} (written as {})", state.path);
         let edit = describe_edit(state, generate_idempotency_key(), reason);
-        let base_etag = Some(self.history.select_kept_base(caller, original));
         let file_id = Some(original.file_id);
-        let edit = UnsavedEdit { path: original.path.clone(), file_id, base_etag, size: content.size, ..edit };
+        let mut edit = UnsavedEdit { path: original.path.clone(), file_id, size: content.size, ..edit };
+        self.history.attach_replacement_bases(&mut edit, caller, original);
         let recent_draft = self.recent_drafts.remove_draft(temporary_file.number);
         self.keep_edit(&edit, &recent_draft.map_or_else(|| self.create_draft(content.size), Ok)?)?;
         temporary_file.state.lock().kept_copy = Some(Arc::new(edit));

@@ -4,7 +4,6 @@ use std::io;
 use std::sync::Arc;
 
 use fuser::Errno;
-use futures::FutureExt;
 use meshdrive_client::{generate_idempotency_key, retry_write};
 use meshdrive_core::entry::QUOTA_BLOCK_BYTES;
 use meshdrive_core::interface::{Attributes, DriveError, DriveResult, VersionInfo, WriteOptions};
@@ -60,6 +59,7 @@ pub fn describe_edit(state: InodeState, idempotency_key: String, reason: String)
         is_interrupted: false,
         is_unreported: false,
         checksum: None,
+        evidence: None,
         source: state.saved.map(Arc::unwrap_or_clone),
     }
 }
@@ -99,8 +99,10 @@ impl Volume {
     fn describe_changes(&self, inode: &Inode, writer: &Writer, idempotency_key: String, reason: String) -> UnsavedEdit {
         let mut edit = describe_edit(inode.get_state(), idempotency_key, reason);
         edit.file_id = writer.get_file_id(edit.source.as_ref());
-        if let (Some(caller), Some(current)) = (writer.replacing_caller, &edit.source) {
-            edit.base_etag = Some(self.history.select_kept_base(caller, current));
+        match (writer.replacing_caller, writer.updating_caller, edit.source.clone()) {
+            (Some(caller), _, Some(current)) => self.history.attach_replacement_bases(&mut edit, caller, &current),
+            (None, Some(caller), Some(current)) => self.history.attach_update_bases(&mut edit, caller, &current),
+            _ => {}
         }
         if let Some(origin) = writer.draft.get_origin() {
             edit.file_id = edit.file_id.or(inode.state.lock().reserved_file_id);
@@ -339,23 +341,37 @@ impl Volume {
             ..self.create_write_options(state.saved.as_deref())
         };
         let origin = writer.draft.get_unchanged_origin().filter(|origin| origin.size == writer.draft.get_size());
-        let save = retry_write(options, |options| match (plan.copies.is_empty(), origin) {
-            (false, _) => {
-                plan.write_file(&*self.drive, &state.path, self.create_whole_body(content.clone()), options).boxed()
+        let (plan, content) = (&plan, &content);
+        let save = retry_write(options, |options| async move {
+            if !plan.copies.is_empty() {
+                let body = self.create_whole_body(content.clone());
+                return plan.write_file(&*self.drive, &state.path, body, options).await;
             }
-            (true, Some(origin)) => {
-                // Without the directory's ID, a copy restores the deleted directories of its path.
-                let parent_id =
-                    state.reserved_file_id.map(|file_id| file_id.get_directory()).filter(|_| state.saved.is_none());
-                let options = WriteOptions { parent_id, ..plan.add_base(options) };
-                self.drive.copy_version(&state.path, origin.file_id.0, origin.version, options)
+            let options = plan.add_base(options);
+            if let Some(origin) = origin {
+                match self.save_by_reference(state, origin, options.clone()).await {
+                    // The history of `origin` is undone or unreachable, but this peer may still have its content.
+                    Err(DriveError::NotFound { .. } | DriveError::Unavailable(_) | DriveError::CatchingUp(_)) => {}
+                    result => return result,
+                }
             }
-            (true, None) => {
-                let (mode, body) = self.create_write(&writer.draft, state.saved.clone());
-                self.drive.write_file(&state.path, mode, body, plan.add_base(options))
-            }
+            let (mode, body) = self.create_write(&writer.draft, state.saved.clone());
+            self.drive.write_file(&state.path, mode, body, options).await
         });
         save.await
+    }
+
+    /// Saves exactly the version `origin` as the file of the inode with `state`.
+    async fn save_by_reference(
+        &self,
+        state: &InodeState,
+        origin: &VersionInfo,
+        options: WriteOptions,
+    ) -> DriveResult<VersionInfo> {
+        // Without the directory's ID, a copy restores the deleted directories of its path.
+        let parent_id = state.reserved_file_id.map(|file_id| file_id.get_directory()).filter(|_| state.saved.is_none());
+        let options = WriteOptions { parent_id, ..options };
+        self.drive.copy_version(&state.path, origin.file_id.0, origin.version, options).await
     }
 
     pub(super) fn keep_edit(&self, edit: &UnsavedEdit, draft: &Draft) -> io::Result<()> {

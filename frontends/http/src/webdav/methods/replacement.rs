@@ -50,6 +50,9 @@ impl WebDav {
     ) -> DavResult<VersionInfo> {
         if destination.is_directory() {
             self.check_unchanged_tree(destination, members).await?;
+            if source.is_directory() {
+                self.copy_replaced_files(request, &source.path, &destination.path, &source.path).await?;
+            }
         }
         let options = WriteOptions { replaced_entries: Some(members.list_etags().into()), ..WriteOptions::default() };
         let result = self.drive.move_entry(self.build_move_request(request, source, destination), options).await;
@@ -72,6 +75,9 @@ impl WebDav {
         let (copied, root) = (request.is_recursive()?.then_some(source.get_existing()?), destination.get_existing()?);
         let plan = TreePlan::for_copy(&*self.drive, copied, root, DEFAULT_TIMEOUT).await?;
         self.check_unchanged_tree(destination, members).await?;
+        if copied.is_some() {
+            self.copy_replaced_files(request, &source.path, &destination.path, &destination.path).await?;
+        }
         self.apply_copy(request, &plan, &destination.path, members).await?;
         self.move_local_state(request, destination, None).await;
         self.copy_tree_properties(request, &source.path, &destination.path)

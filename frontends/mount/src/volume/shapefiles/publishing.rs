@@ -365,11 +365,14 @@ impl Volume {
                 (_, Some(base)) => (InodeState::from(base.clone()), self.create_draft(base.size)?, None),
                 (_, None) => continue,
             };
-            let base_etag = base
-                .map(|base| replacing_caller.map_or(base.etag, |caller| self.history.select_kept_base(caller, base)));
+            let base_etag = base.map(|base| base.etag);
             let (unit, file_id) = (Some(unit.clone()), edit.lease_holder.get_file_id(edit.bases[MAIN_PART].as_ref()));
             let kept_edit = describe_edit(state, idempotency_key.clone(), error.to_string());
-            self.keep_edit(&UnsavedEdit { base_etag, unit, file_id, is_unreported, ..kept_edit }, &draft)?;
+            let mut kept_edit = UnsavedEdit { base_etag, unit, file_id, is_unreported, ..kept_edit };
+            if let Some((caller, base)) = replacing_caller.zip(base) {
+                self.history.attach_replacement_bases(&mut kept_edit, caller, base);
+            }
+            self.keep_edit(&kept_edit, &draft)?;
         }
         if is_unreported {
             self.retry_request.notify_one();
