@@ -165,3 +165,13 @@ async fn invalid_paths_and_parameters_are_refused() -> Result<()> {
     assert_eq!(client.list_directory("").await?.items.len(), 1);
     Ok(())
 }
+
+#[tokio::test]
+async fn file_id_without_a_version_is_refused_also_with_deleted_entries() -> Result<()> {
+    let (_fleet, writer, _) = launch_small_fleet().await?;
+    writer.create("first", "1").await?;
+    let file_id = writer.create("second", "2").await?.file_id;
+    let target = format!("/v1/info/first?deleted=true&file_id={file_id}");
+    assert_problem(writer.build_call::<serde_json::Value>(Method::GET, &target).await, 400, "invalid_request");
+    Ok(())
+}

@@ -5,7 +5,7 @@ use meshdrive_testbed::client::sum_metric;
 use meshdrive_testbed::fleet::{HOME, PeerKind};
 use meshdrive_testbed::{Consistency, Fleet, FleetSpec, retry_until_ok};
 
-use crate::support::{BINARY, TIMEOUT, run_meshdrive, wait_for_peers};
+use crate::support::{BINARY, TIMEOUT, assert_error_contains, run_meshdrive, wait_for_peers};
 
 const FIRST_LENGTH: usize = 20_000;
 /// The home's servers would need longer than [`TIMEOUT`] to send this.
@@ -65,5 +65,28 @@ async fn recovery_continues_a_file_from_the_version_that_has_left_its_home() -> 
     let file =
         fleet.peers[1].client.read("camp/plan").with_consistency(Consistency::Latest).with_timeout(TIMEOUT).await?;
     assert!(file.version == 3 && file.bytes == first_body);
+    Ok(())
+}
+
+#[tokio::test]
+async fn time_whose_history_was_lost_with_its_home_is_refused() -> Result<()> {
+    let fleet = Fleet::launch_with_home(BINARY, FleetSpec::for_home(3)).await?;
+    let (admin, servers) = (&fleet.peers[0], fleet.list_site_peers(HOME, PeerKind::Server));
+    let writer = fleet.list_site_peers(HOME, PeerKind::Laptop)[0];
+    // Empty files have no content that could be lost.
+    let first = writer.client.create("camp/job/plan", "").with_timeout(TIMEOUT).await?;
+    let time = humantime::format_rfc3339_nanos(std::time::SystemTime::now());
+    writer.client.overwrite("camp/job/plan", &first.etag, "").with_timeout(TIMEOUT).await?;
+    for server in &fleet.peers[..5] {
+        server.client.read_metadata("camp/job/plan").with_min_version(2).with_timeout(TIMEOUT).await?;
+    }
+    servers.iter().chain([&writer]).try_for_each(|peer| peer.kill())?;
+    let names = Vec::from_iter(servers.iter().map(|server| server.spec.name.clone()));
+    wait_for_peers(admin, |peers| peers.iter().all(|peer| !names.contains(&peer.name) || peer.live == Some(false)))
+        .await?;
+    run_meshdrive(&admin.data_directory, &format!("recover --lost {}", names.join(" "))).await?;
+    let result = run_meshdrive(&admin.data_directory, &format!("restore -r camp/job --at {time}")).await;
+    assert_error_contains(result, "at that time is lost");
+    assert_eq!(admin.client.read("camp/job/plan").with_consistency(Consistency::Latest).await?.version, 2);
     Ok(())
 }

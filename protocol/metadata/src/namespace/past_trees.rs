@@ -3,6 +3,7 @@
 //! Each log has its whole history, and each version its writer's time. So a past path is resolved like a present one,
 //! with each component's last version at that time.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
@@ -51,23 +52,26 @@ impl Namespace {
         }
         // The result is `found` or one of the versions in `first..end`.
         let (mut found, mut first, mut end) = (None, 1, newest.entry.version);
-        let (mut window_end, mut collected_version) = (end, 0);
+        let (mut window_end, mut collected_version, mut later_versions) = (end, 0, BTreeSet::from([end]));
         while first < end {
             let window_start = window_end.saturating_sub(SEARCH_WINDOW_LENGTH).max(first);
             let (window, collected) =
                 self.read_history(newest.file_key, window_start..=window_end - 1, timeout).await?;
             (collected_version, first) = (collected_version.max(collected), first.max(collected + 1));
+            later_versions.extend(window.iter().filter(|it| !is_saved(it)).map(|version| version.entry.version));
             match window.into_iter().rfind(is_saved) {
-                Some(version) if version.entry.version < window_end - 1 => return Ok(Some(version)),
+                Some(version) if version.entry.version < window_end - 1 => (found, first) = (Some(version), end),
                 Some(version) => (found, first) = (Some(version), window_end),
                 None if collected + 1 >= window_end => {}
                 None => end = window_start,
             }
             window_end = end.min(first.midpoint(end) + SEARCH_WINDOW_LENGTH / 2);
         }
-        // A collected version may be from before `time_ns`, so the file need not have been absent.
-        if collected_version > found.as_ref().map_or(0, |found| found.entry.version) {
-            let detail = format!("the history of {:?} at that time is past the retention period", newest.manifest.name);
+        // Only its successor shows that `found` was still the newest. A missing one may be from before `time_ns`.
+        let found_version = found.as_ref().map_or(0, |found| found.entry.version);
+        if !later_versions.contains(&(found_version + 1)) {
+            let cause = if collected_version > found_version { "is past the retention period" } else { "is lost" };
+            let detail = format!("the history of {:?} at that time {cause}", newest.manifest.name);
             return Err(DriveError::InvalidRequest(detail));
         }
         Ok(found)

@@ -124,7 +124,7 @@ impl Namespace {
         if path.is_root() {
             return Ok(VersionInfo { kind: FileKind::Directory, mode: DEFAULT_DIRECTORY_MODE, ..Default::default() });
         }
-        if selection.has_deleted && selection.version.is_none() {
+        if selection.has_deleted && selection.version.is_none() && selection.file_key.is_none() {
             return self.describe_with_deleted(path, selection.time_ns, policy).await;
         }
         Ok(self.select_version(path, selection, policy).await?.1)
