@@ -3,10 +3,11 @@
 //! A replacement then names it also if the server is cut off, and the proposer has missed its restart.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{Either, join_all, select};
 use meshdrive_core::backoff::Backoff;
 use meshdrive_core::environment::{Method, Request, Table};
 use meshdrive_core::ids::{BootId, PeerId};
@@ -20,6 +21,8 @@ const REGISTRATIONS: Table = Table(84);
 const REGISTRATION_TIMEOUT: Duration = Duration::from_secs(4);
 /// How often a server looks for a restart of the roster's acceptors.
 const BOOT_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// The same while a registration is pending.
+const PENDING_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(200), Duration::from_secs(2));
 
 /// One start of the sender. A wrong clock can make an earlier start look newer, which costs only a catch-up.
@@ -69,7 +72,9 @@ impl Membership {
                 self.roster.wait_for_version(roster.version + 1).await;
                 continue;
             }
-            let boots = BTreeSet::from_iter(set.acceptors.iter().filter_map(|&id| self.liveness.get_boot_id(id)));
+            let list_boots =
+                || BTreeSet::from_iter(set.acceptors.iter().filter_map(|&id| self.liveness.get_boot_id(id)));
+            let boots = list_boots();
             if registered_generation == Some(generation) && boots.is_subset(&registered_boots) {
                 _ = environment
                     .run_with_timeout(BOOT_CHECK_INTERVAL, self.roster.wait_for_version(roster.version + 1))
@@ -78,7 +83,14 @@ impl Membership {
             }
             let calls =
                 set.acceptors.iter().map(|&acceptor| environment.call(acceptor, &registration, REGISTRATION_TIMEOUT));
-            if join_all(calls).await.iter().flatten().count() >= set.get_quorum_size() {
+            // A call to an acceptor that starts later is lost, and its timeout would outlast this server's catch-up.
+            let wait_for_new_boot = async {
+                while list_boots().is_subset(&boots) {
+                    environment.sleep(PENDING_CHECK_INTERVAL).await;
+                }
+            };
+            let Either::Left((replies, _)) = select(join_all(calls), pin!(wait_for_new_boot)).await else { continue };
+            if replies.iter().flatten().count() >= set.get_quorum_size() {
                 (registered_generation, registered_boots, backoff) = (Some(generation), boots, RETRY_BACKOFF);
             } else {
                 environment.sleep(backoff.take_delay()).await;

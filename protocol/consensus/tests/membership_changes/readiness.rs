@@ -1,5 +1,7 @@
 //! The shards that a peer reports as unable to save.
 
+use std::time::Duration;
+
 use meshdrive_core::ids::PeerId;
 
 use crate::fixture::{ADMIN, Drive, TIMEOUT, WRITER};
@@ -43,6 +45,20 @@ fn acceptor_whose_restart_the_proposer_has_missed_votes_after_two_other_crashes(
         drive.start_peer(server);
         drive.simulation.run_for(TIMEOUT);
     }
+    replace_acceptor_during_partition(&drive);
+}
+
+#[test]
+fn acceptor_that_started_before_the_others_votes_after_two_other_crashes() {
+    let mut drive = Drive::start(6);
+    drive.simulation.run_for(TIMEOUT);
+    let PeerId(isolated) = drive.get_roster(WRITER).roster_shard.get_acceptor_set().acceptors[1];
+    (2..8).for_each(|server| drive.crash_peer(server));
+    // Its first registration reaches no other server.
+    drive.start_peer(isolated);
+    drive.simulation.run_for(Duration::from_millis(100));
+    (2..8).filter(|&server| server != isolated).for_each(|server| drive.start_peer(server));
+    drive.simulation.run_for(Duration::from_secs(3));
     replace_acceptor_during_partition(&drive);
 }
 
