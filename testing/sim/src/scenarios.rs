@@ -35,6 +35,7 @@ mod save_to_read;
 mod shapefiles;
 mod slow_uplinks;
 mod surplus;
+mod views;
 mod volume_changes;
 
 use std::sync::Arc;

@@ -117,9 +117,12 @@ impl Pins {
     /// Otherwise the visibility filter could need a server later, and the name would be listed as unavailable.
     pub(super) fn record_tombstone(&self, file_key: FileKey, tombstone: &Entry) {
         let parts = self.metadata_reader.list_unreturned_parts(file_key, tombstone);
-        if !parts.is_empty()
-            && parts.into_iter().all(|(key, version)| self.list_pins_without_part(key, version).is_empty())
-        {
+        let needs_download = |&(part_key, version): &(FileKey, Version)| {
+            let is_deleted = |newest: Entry| newest.version >= version && newest.is_tombstone();
+            !self.get_newest_entry(part_key).is_some_and(is_deleted)
+                && !self.list_pins_without_part(part_key, version).is_empty()
+        };
+        if !parts.is_empty() && !parts.iter().any(needs_download) {
             self.metadata_reader.record_returned(file_key, tombstone.clone());
         }
     }

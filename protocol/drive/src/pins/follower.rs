@@ -147,6 +147,9 @@ impl PinFollower {
                 (file_key, result) = wait_for_download(&mut self.running) => self.finish_download(file_key, result),
                 change = changes.next() => {
                     let Some(version) = change.transpose()? else { return Ok(()) };
+                    if self.is_outside(version.file_key) {
+                        continue;
+                    }
                     if self.apply_change(ancestor, &version).is_break() {
                         return Ok(());
                     }
@@ -188,6 +191,14 @@ impl PinFollower {
             tracing::debug!(pin = %self.pin, %error, "cannot sync the directories of a pin");
         }
         self.progress.lock().has_unrecorded_directories = self.directories.has_unrecorded_links();
+    }
+
+    /// Returns whether the directory of `file_key` has left the pinned tree. An event or a download that began before the
+    /// last listing may still name such a file, and no later event would remove it.
+    fn is_outside(&self, file_key: FileKey) -> bool {
+        let ancestor = self.progress.lock().ancestor.filter(|ancestor| ancestor.next_component.is_none());
+        !self.tracked_directories.contains(&file_key.directory)
+            && ancestor.is_some_and(|ancestor| !self.pins.covers_file(ancestor, file_key))
     }
 
     /// Returns whether the last listing found something at the pinned path.
@@ -347,7 +358,9 @@ impl PinFollower {
     async fn recheck_unannounced_files(&mut self) -> DriveResult<()> {
         let file_keys = std::mem::take(&mut self.progress.lock().unannounced);
         for file_key in file_keys {
-            if let Some(version) = self.pins.namespace.read_version(file_key, PEEK).await? {
+            if self.is_outside(file_key) {
+                self.retire_file(file_key);
+            } else if let Some(version) = self.pins.namespace.read_version(file_key, PEEK).await? {
                 self.track_version(&version);
             }
         }
@@ -450,10 +463,10 @@ impl PinFollower {
         let ancestor = self.progress.lock().ancestor;
         let is_covered = |file_key| ancestor.is_some_and(|ancestor| self.pins.covers_file(ancestor, file_key));
         let tombstone = self.pins.get_newest_entry(file_key).filter(|entry| entry.kind == EntryKind::Tombstone);
-        let parts =
-            tombstone.iter().flat_map(|entry| &entry.transaction).flat_map(|transaction| &transaction.other_parts);
+        let parts = tombstone.iter().flat_map(|entry| self.pins.metadata_reader.list_other_parts(file_key, entry));
+        let parts = parts.filter(|&part| !self.pins.is_deletion(part));
         let last_move = tombstone.as_ref().and_then(|tombstone| self.pins.follow_moves(tombstone).pop());
-        let parts = last_move.map_or_else(|| parts.copied().collect(), |destination| vec![destination]);
+        let parts = last_move.map_or_else(|| parts.collect(), |destination| vec![destination]);
         let successors = Vec::from_iter(parts.into_iter().map(|(key, _)| key).filter(|&key| is_covered(key)));
         let is_kept = !successors.is_empty() || tombstone.is_some() && is_covered(file_key);
         if let Some(tombstone) = tombstone.filter(|entry| entry.transaction.is_some() && successors.is_empty())

@@ -24,11 +24,16 @@ const FETCH_TIMEOUT: Duration = Duration::from_secs(3);
 pub(super) type MovedEntries = BTreeMap<FileKey, Entry>;
 
 impl Pins {
+    /// Returns whether `version` is the newest of `file_key`, and a tombstone. Such a part succeeds no file.
+    pub(super) fn is_deletion(&self, (file_key, version): (FileKey, Version)) -> bool {
+        self.get_newest_entry(file_key).is_some_and(|newest| newest.version == version && newest.is_tombstone())
+    }
+
     /// Returns the log and the version that each move has saved, of the file that `tombstone` has moved and for as long
     /// as it stayed unchanged.
     pub(super) fn follow_moves(&self, tombstone: &Entry) -> Vec<(FileKey, Version)> {
         let find_destination = |tombstone: &Entry| match tombstone.transaction.as_ref()?.other_parts[..] {
-            [destination] if tombstone.is_tombstone() => Some(destination),
+            [destination] if tombstone.is_tombstone() && !self.is_deletion(destination) => Some(destination),
             _ => None,
         };
         let find_next = |&(file_key, version): &(FileKey, Version)| {

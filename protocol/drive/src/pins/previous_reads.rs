@@ -189,15 +189,18 @@ impl Services {
         is_recent_enough && options.min_version == 0 && options.at.is_none() && !options.deleted
     }
 
-    fn is_connected(&self) -> bool {
+    /// Returns whether servers can answer for `path`. After a start, a live one may lack the quorum that this needs.
+    fn is_connected(&self, path: &DrivePath) -> bool {
+        let roster = self.roster.get_roster();
         let is_other_live = |id| id != self.environment.peer_id && self.liveness.is_live(id);
-        self.roster.get_roster().iterate_servers().any(|server| is_other_live(server.id))
+        roster.iterate_servers().any(|server| is_other_live(server.id))
+            && self.metadata_reader.has_caught_up(roster.get_path_scope(path))
     }
 
     /// Refuses a read of the history of `path` while a previous tree answers for it. The tree has no history, and an
     /// answer from its successor would end it.
     pub fn check_history_read(&self, path: &DrivePath, options: ReadOptions) -> DriveResult<()> {
-        if options.file_key.is_none() && self.pins.resolve_previous_path(path).is_some() && !self.is_connected() {
+        if options.file_key.is_none() && self.pins.resolve_previous_path(path).is_some() && !self.is_connected(path) {
             return Err(DriveError::Unavailable(format!("the pin has no history of {:?}", path.as_str())));
         }
         Ok(())
@@ -211,7 +214,7 @@ impl Services {
             return Some(Err(error));
         }
         let result = self.pins.resolve_previous_path(path).filter(|_| self.permits_previous_tree(path, options))?;
-        let is_connected = self.is_connected();
+        let is_connected = self.is_connected(path);
         let is_selected = |PreviousVersion { version, .. }: &PreviousVersion| {
             options.version == Some(version.entry.version)
                 && options.file_key.map_or(!is_connected, |file_key| file_key == version.file_key)
@@ -258,7 +261,7 @@ impl Services {
         }
         let mut trees = self.pins.list_child_trees(path);
         match &mut result {
-            Ok(listing) if self.permits_previous_tree(path, options) && !self.is_connected() => {
+            Ok(listing) if self.permits_previous_tree(path, options) && !self.is_connected(path) => {
                 self.substitute_previous_entries(path, listing, options).await?;
                 trees.retain(|&(_, link)| {
                     self.pins.get_newest_entry(link).as_ref().and_then(get_directory_id).is_none()

@@ -26,16 +26,20 @@ impl Context {
 }
 
 impl MetadataReader {
-    /// Ends the streams that cover a volume which this peer gains or loses. No event tells their consumers of its files.
+    /// Ends the streams that cover a volume which this peer gains or loses, or which is deleted or returns. No event tells
+    /// their consumers of that.
     pub(super) async fn follow_access_changes(self: Arc<Self>) {
         let mut roster = self.context.roster.get_roster();
         let mut readable_ids = self.context.list_readable_volumes(&roster);
         loop {
+            let previous = roster.clone();
             roster = self.context.roster.wait_for_version(roster.version + 1).await;
             let previous_ids = std::mem::replace(&mut readable_ids, self.context.list_readable_volumes(&roster));
-            for volume in previous_ids.symmetric_difference(&readable_ids).filter_map(|&id| roster.get_volume(id)) {
-                self.feed.end_volume_streams(volume);
-            }
+            let is_deleted = |roster: &Roster, id| roster.get_volume(id).is_some_and(|volume| volume.is_deleted);
+            let ids = previous.iterate_volumes().chain(roster.iterate_volumes()).map(|volume| volume.id);
+            let changed_ids = ids.filter(|&id| is_deleted(&previous, id) != is_deleted(&roster, id));
+            let changed_ids = changed_ids.chain(previous_ids.symmetric_difference(&readable_ids).copied());
+            changed_ids.filter_map(|id| roster.get_volume(id)).for_each(|volume| self.feed.end_volume_streams(volume));
         }
     }
 }

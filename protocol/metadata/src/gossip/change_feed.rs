@@ -88,7 +88,7 @@ type LeaseWatcher = mpsc::Sender<Box<(FileKey, Entry)>>;
 
 pub(crate) enum FeedItem {
     Change(Change),
-    /// Intents that a version from the history has proved to be versions.
+    /// Intents that a version from the history has proved to be versions, or versions that a read has withheld.
     CommittedIntents(Vec<(FileKey, Version)>),
 }
 
@@ -245,9 +245,17 @@ impl ChangeFeed {
 
     /// Sends `entry` to each watcher of `scope`, and ends the streams that are full.
     pub(crate) fn send_event(&self, scope: &EventScope, file_key: FileKey, entry: Entry) {
-        let event = Arc::new((file_key, entry));
-        self.watchers
-            .lock()
-            .retain(|watcher| !watcher.needs_event(scope) || watcher.events.try_send(event.clone()).is_ok());
+        self.repeat_event(scope, (file_key, entry), 0);
+    }
+
+    /// Like [`Self::send_event`], for a version that the first `informed_count` watchers have received. Of those, only the
+    /// streams of hints get it again.
+    pub(crate) fn repeat_event(&self, scope: &EventScope, event: (FileKey, Entry), informed_count: u64) {
+        let event = Arc::new(event);
+        self.watchers.lock().retain(|watcher| {
+            let takes_hints = watcher.prefix.is_none() && watcher.visibility == Visibility::Peek;
+            let is_recipient = watcher.needs_event(scope) && (takes_hints || watcher.index >= informed_count);
+            !is_recipient || watcher.events.try_send(event.clone()).is_ok()
+        });
     }
 }

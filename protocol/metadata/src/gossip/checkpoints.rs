@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use meshdrive_core::checkpoints::Checkpoints;
 use meshdrive_core::entry::Entry;
-use meshdrive_core::environment::{Table, WriteBatch, wait_until};
+use meshdrive_core::environment::{Table, wait_until};
 use meshdrive_core::ids::{DirectoryId, FileKey, NameHash, Version};
 use meshdrive_core::interface::Consistency;
 use meshdrive_core::record::LogId;
@@ -181,9 +181,7 @@ impl MetadataReader {
             self.view.publish_stored(file_key);
         }
         if self.list_held_entries(file_key).iter().any(|entry| entry.version < version) {
-            let mut batch = WriteBatch::default();
-            self.visibility_filter.forget_log(file_key, &mut batch);
-            self.context.environment.database.write(batch);
+            self.visibility_filter.end_fallbacks(file_key, version);
         }
     }
 }

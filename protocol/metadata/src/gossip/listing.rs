@@ -266,7 +266,11 @@ impl MetadataReader {
                 published < returned && self.view.intents.read_entry(file_key, published + 1).is_some()
             };
             let (old_count, mut selections) = (file_keys.len(), selections.iter());
-            file_keys.retain(|&key| !matches!(selections.next(), Some(Selection::Published(..))) || is_backward(key));
+            file_keys.retain(|&file_key| match selections.next() {
+                Some(Selection::Published(..)) => is_backward(file_key),
+                Some(Selection::Deleted(_)) => needs_tombstones || is_backward(file_key),
+                _ => true,
+            });
             if file_keys.is_empty() || policy.visibility == Visibility::Peek {
                 break;
             } else if file_keys.len() < old_count {
@@ -366,7 +370,8 @@ impl MetadataReader {
     }
 
     fn build_listed_entry(&self, log: &SnapshotEntry, verdict: Verdict, read: Read) -> Option<ListedEntry> {
-        let &SnapshotEntry { file_key, lease, .. } = log;
+        let &SnapshotEntry { file_key, lease, newest_version, .. } = log;
+        self.record_read(file_key, [verdict.get_shown_version(), newest_version], read);
         let (entry, is_available) = match verdict {
             _ if self.context.is_deleted_volume(file_key) || self.context.is_hidden(file_key) => return None,
             Verdict::Visible(entry) | Verdict::Pinned(entry) => (entry, true),

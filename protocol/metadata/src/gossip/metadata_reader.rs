@@ -2,6 +2,7 @@
 
 mod event_paths;
 pub(crate) mod publisher;
+mod withheld_versions;
 
 use std::collections::BTreeSet;
 use std::ops::ControlFlow;
@@ -25,6 +26,7 @@ use meshdrive_roster::RosterStore;
 use prometheus_client::registry::Registry;
 
 use self::publisher::EventPublisher;
+use self::withheld_versions::WithheldVersions;
 use crate::gossip::change_feed::ChangeFeed;
 use crate::gossip::context::{Context, FileSignals};
 use crate::gossip::directory_use::record_use;
@@ -59,6 +61,7 @@ pub struct MetadataReader {
     pub(crate) visibility_filter: VisibilityFilter,
     pub(crate) feed: Arc<ChangeFeed>,
     pub(crate) signals: FileSignals,
+    withheld: WithheldVersions,
     proposals: Arc<ProposalExchange>,
 }
 
@@ -104,6 +107,7 @@ impl MetadataReader {
             visibility_filter,
             feed,
             signals: FileSignals::new(),
+            withheld: WithheldVersions::default(),
             proposals,
         });
         let weak_metadata_reader = Arc::downgrade(&metadata_reader);
@@ -288,10 +292,13 @@ impl MetadataReader {
         {
             return Verdict::Absent;
         }
-        match root_copy.and_then(|record| record.entry.clone()) {
+        let verdict = match root_copy.and_then(|record| record.entry.clone()) {
             Some(entry) => Verdict::Visible(entry),
             None => self.visibility_filter.evaluate_log(file_key, coverage, read).await,
-        }
+        };
+        let newest_version = head.map_or(0, |head| self.view.intents.get_decided_version(&head));
+        self.record_read(file_key, [verdict.get_shown_version(), newest_version], read);
+        verdict
     }
 
     /// Returns the entry that has the ID `directory`: the directory itself, or what replaced it after its removal.

@@ -14,7 +14,7 @@ use crate::workload::{Target, Write};
 /// Covers the expiry of a version, and the checkpoints after it.
 const COLLECTION_TIME: Duration = Duration::from_secs(40);
 
-fn start_collecting_cluster(simulation: &Simulation) -> Arc<Cluster> {
+pub(super) fn start_collecting_cluster(simulation: &Simulation) -> Arc<Cluster> {
     let topology = Topology { retention_seconds: 2, cache_sizes: &[1 << 30], ..build_topology(6, 2) };
     let (latency, workload_deadline) = (Duration::from_millis(10), Duration::ZERO);
     let (profile, expendable_server) = (RECORD_PROFILES[0], None);

@@ -115,12 +115,12 @@ impl Backlog {
     }
 }
 
-fn build_step_policy() -> ReadPolicy {
+pub(super) fn build_step_policy() -> ReadPolicy {
     ReadPolicy { visibility: Visibility::Peek, ..ReadPolicy::new(Consistency::Local, STEP_TIMEOUT) }
 }
 
 pub(crate) struct EventPublisher {
-    metadata_reader: Arc<MetadataReader>,
+    pub(super) metadata_reader: Arc<MetadataReader>,
     /// Has a key for each file whose task runs, with the changes that the task has not taken yet.
     inboxes: Mutex<BTreeMap<FileKey, Option<Backlog>>>,
 }
@@ -129,6 +129,7 @@ impl EventPublisher {
     pub fn start(metadata_reader: Arc<MetadataReader>, mut changes: mpsc::Receiver<FeedItem>) {
         let environment = metadata_reader.context.environment.clone();
         let publisher = Arc::new(Self { metadata_reader, inboxes: Mutex::default() });
+        environment.spawn(publisher.clone().report_withheld_versions());
         environment.spawn(async move {
             while let Some(item) = changes.recv().await {
                 match item {
@@ -161,16 +162,16 @@ impl EventPublisher {
         }
     }
 
-    /// Queues the committed `intents` behind their files' own changes, which show the versions that the streams lack.
-    /// A laptop's heads may be ahead of its feed.
-    fn queue_intents(&self, intents: Vec<(FileKey, Version)>) {
-        let Some(&(first_key, _)) = intents.first() else { return };
+    /// Queues `versions`, which have taken effect in one scope, behind their files' own changes. Those show the versions
+    /// that the streams lack. A laptop's heads may be ahead of its feed.
+    pub(super) fn queue_versions(&self, versions: Vec<(FileKey, Version)>) {
+        let Some(&(first_key, _)) = versions.first() else { return };
         let scope = self.metadata_reader.context.get_scope(first_key.directory);
         let (metadata_reader, environment) = (self.metadata_reader.clone(), &self.metadata_reader.context.environment);
         let deadline = environment.get_time() + HISTORY_TIMEOUT;
         environment.spawn(async move {
             if metadata_reader.source.flush_feed(scope, deadline).await {
-                metadata_reader.feed.push_item(|| FeedItem::CommittedIntents(intents));
+                metadata_reader.feed.push_item(|| FeedItem::CommittedIntents(versions));
             } else {
                 metadata_reader.feed.end_scope_streams(&metadata_reader.context.roster.get_roster(), scope);
             }
@@ -222,6 +223,33 @@ impl EventPublisher {
                 let _ = environment.run_with_timeout(backoff.take_delay(), change).await;
             }
         }
+    }
+
+    /// Sends `entry` again if it is the last publication of `file_key`, and returns whether that or a later version is.
+    /// Returns `None` while the file's task runs, or its path is unknown.
+    pub(super) async fn repeat_publication(&self, file_key: FileKey, entry: &Entry) -> Option<bool> {
+        let MetadataReader { context, visibility_filter, feed, .. } = &*self.metadata_reader;
+        let path = self.metadata_reader.find_path(file_key, Some(entry), build_step_policy()).await?;
+        let inboxes = self.inboxes.lock();
+        (!inboxes.contains_key(&file_key)).then_some(())?;
+        let Some(last) = self.read_publication(file_key).filter(|last| last.version >= entry.version) else {
+            return Some(feed.list_visibilities(&path.scope).is_empty());
+        };
+        let informed_count = if last.boot_id == context.environment.boot_id { last.added_watcher_count } else { 0 };
+        (last.version == entry.version).then_some(())?;
+        if feed.list_visibilities(&path.scope).iter().any(|&visibility| visibility != Visibility::Peek) {
+            visibility_filter.record_returned(file_key, entry);
+        }
+        feed.repeat_event(&path.scope, (file_key, entry.clone()), informed_count);
+        self.store_publication(file_key, entry.version);
+        Some(true)
+    }
+
+    fn store_publication(&self, file_key: FileKey, version: Version) {
+        let MetadataReader { context, feed, .. } = &*self.metadata_reader;
+        let publication =
+            Publication { version, boot_id: context.environment.boot_id, added_watcher_count: feed.get_added_count() };
+        context.environment.database.put_value(PUBLICATIONS, file_key.to_bytes(), &publication);
     }
 
     fn read_publication(&self, file_key: FileKey) -> Option<Publication> {
@@ -334,7 +362,7 @@ impl EventPublisher {
             feed.send_event(scope, file_key, entry.clone());
             // No change names the other parts of a version that came from the history.
             if entry.version < backlog.get_last_version() {
-                self.queue_intents(self.metadata_reader.view.intents.list_committed_intents(entry));
+                self.queue_versions(self.metadata_reader.view.intents.list_committed_intents(entry));
             }
             published_version = Some(entry.version);
         }
@@ -342,12 +370,7 @@ impl EventPublisher {
             feed.end_event_streams(backlog.added_watcher_count, needs_file);
         }
         if let Some(version) = published_version {
-            let publication = Publication {
-                version,
-                boot_id: context.environment.boot_id,
-                added_watcher_count: feed.get_added_count(),
-            };
-            context.environment.database.put_value(PUBLICATIONS, file_key.to_bytes(), &publication);
+            self.store_publication(file_key, version);
             backlog.advance_base(version);
         }
     }

@@ -15,7 +15,7 @@ use meshdrive_core::record::LogId;
 
 use super::closure::{Closure, LostVersions, Walk};
 use super::intents::MAX_CONCURRENT_FETCHES;
-use super::{Basis, HELD_LOGS, LogView, PublishedView};
+use super::{Basis, HELD_LOGS, LogView, Minimum, PublishedView, get_highest_version};
 use crate::gossip::ReadPolicy;
 use crate::gossip::messages::{
     ByteBudget, ClosureReply, Coverage, Dependency, MAX_CLOSURE_RANGES, PartRange, QueryClosures,
@@ -36,6 +36,8 @@ const PASS_BATCH_LENGTH: usize = 16;
 pub(crate) enum Selection {
     /// The published entry, and whether it is at least everything that this peer showed before its start.
     Published(Option<Entry>, bool),
+    /// The newest entry is not published, and a listing may omit the name: the log's minimum is a tombstone.
+    Deleted(Option<Entry>),
     /// The newest entry is not published, and the published one may be older than the read allows.
     Unpublished(Option<Entry>),
     /// As [`Self::Unpublished`], but an intent of unknown outcome may have replaced the entry, or has it.
@@ -202,7 +204,11 @@ impl PublishedView {
             let is_complete = newest.is_some_and(|newest| newest.map_or(0, |entry| entry.version) <= log.get_version());
             let is_confirmed = log.basis == Some(Basis::Current(context.environment.boot_id));
             let is_known = log.entry.is_some() || log.basis != Some(Basis::Unknown);
+            let is_deleted = log.minimum.is_some_and(|minimum| minimum.is_tombstone);
             match (newest, intent) {
+                _ if is_deleted && (read.is_offline() || is_confirmed && !read.is_latest()) => {
+                    Selection::Deleted(newest.flatten().cloned())
+                }
                 _ if log.minimum.is_some() => Selection::Unpublished(newest.flatten().cloned()),
                 _ if is_complete => {
                     if is_current && !is_confirmed && log.basis.is_some() {
@@ -237,8 +243,8 @@ impl PublishedView {
         !self.fetch_heads(&[(file_key, version)].into(), read.limit_wait(&self.context.environment)).await.is_empty()
     }
 
-    /// Returns the held logs of `directory` after `after` and up to `end`. Those that are known to be deleted, without
-    /// their tombstones, count only with `has_tombstones`.
+    /// Returns the held logs of `directory` after `after` and up to `end`. One whose newest known version is a
+    /// tombstone that only its minimum names counts only with `has_tombstones`.
     pub fn list_held_logs(
         &self,
         directory: DirectoryId,
@@ -248,10 +254,14 @@ impl PublishedView {
     ) -> Vec<FileKey> {
         let rows = self.context.environment.database.iterate_prefix::<LogView>(HELD_LOGS, directory.0.into());
         let logs = rows.filter_map(|(key, log)| Some((FileKey::from_bytes(key.try_into().ok()?), log)));
+        let is_deleted = |file_key, minimum: Minimum| {
+            let head = self.context.heads.get_head(LogId::File(file_key));
+            minimum.is_tombstone && head.is_none_or(|head| get_highest_version(&head) <= minimum.version)
+        };
         let is_needed = |(file_key, log): &(FileKey, LogView)| {
             Some(file_key.name_hash) > after
                 && end.is_none_or(|end| file_key.name_hash <= end)
-                && (has_tombstones || !log.minimum.is_some_and(|minimum| minimum.is_tombstone))
+                && (has_tombstones || !log.minimum.is_some_and(|minimum| is_deleted(*file_key, minimum)))
         };
         logs.filter(is_needed).map(|(file_key, _)| file_key).collect()
     }

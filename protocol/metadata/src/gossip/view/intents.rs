@@ -77,6 +77,10 @@ impl Intents {
         intent.map(|intent| &intent.entry).or(head.entry.as_ref())
     }
 
+    pub fn get_decided_version(&self, head: &Record) -> Version {
+        self.get_decided_entry(head).map_or(0, |entry| entry.version)
+    }
+
     /// Updates the primary heads of the pending ones among `intents`, in one request.
     pub async fn refresh_primaries(&self, intents: Vec<&Intent>, read: Read) {
         let find_primary = |intent| match self.find_local_outcome(intent) {

@@ -31,6 +31,8 @@ pub(crate) struct SnapshotEntry {
     pub is_confirmed: bool,
     /// The explicit lease in the newest record.
     pub lease: Option<Lease>,
+    /// The newest version of that record that is known to have taken effect.
+    pub newest_version: Version,
 }
 
 struct DirectoryChanges {
@@ -134,6 +136,7 @@ impl PublishedView {
             entry: log.entry,
             is_confirmed: log.basis.is_none_or(|basis| basis == Basis::Current(environment.boot_id)),
             lease: None,
+            newest_version: 0,
         }
     }
 
@@ -165,6 +168,7 @@ impl Snapshot<'_> {
             let log = row.unwrap_or_else(|| self.view.build_unheld_log(Some(&head)));
             entries.push(SnapshotEntry {
                 lease: roster.get_lease_at(&head, roster.version),
+                newest_version: self.view.intents.get_decided_version(&head),
                 ..self.view.build_snapshot_entry(file_key, log)
             });
         }
@@ -174,7 +178,8 @@ impl Snapshot<'_> {
         for entry in &mut entries {
             let name_hash = entry.file_key.name_hash;
             if let Some((_, replaced)) = changes.replaced.range((name_hash, self.id)..=(name_hash, u64::MAX)).next() {
-                *entry = SnapshotEntry { lease: entry.lease, is_confirmed: false, ..replaced.clone() };
+                let SnapshotEntry { lease, newest_version, .. } = *entry;
+                *entry = SnapshotEntry { lease, newest_version, is_confirmed: false, ..replaced.clone() };
             }
         }
         let end = entries.get(limit - 1).map(|last| last.file_key.name_hash);
@@ -210,7 +215,14 @@ mod tests {
         let mut snapshots = Snapshots::default();
         let record_change = |snapshots: &mut Snapshots, index: usize| {
             let file_key = FileKey { directory: DirectoryId::ROOT, name_hash: NameHash((index as u128).to_be_bytes()) };
-            let entry = SnapshotEntry { file_key, entry: None, watermark_version: 0, is_confirmed: true, lease: None };
+            let entry = SnapshotEntry {
+                file_key,
+                entry: None,
+                watermark_version: 0,
+                is_confirmed: true,
+                lease: None,
+                newest_version: 0,
+            };
             snapshots.record_change(file_key, || entry);
         };
         let first_id = snapshots.add_snapshot(DirectoryId::ROOT);

@@ -35,6 +35,7 @@ const PREFERRED: usize = 0;
 const FALLBACK: usize = 1;
 const PINNED: usize = 2;
 const DEFERRED: usize = 3;
+const DEFERRED_PINNED: usize = 4;
 
 /// Why a version does not pass.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -76,6 +77,16 @@ pub(crate) enum Verdict {
     Blocked(Entry, Blocker),
 }
 
+impl Verdict {
+    /// Returns the version that the read gets, or 0.
+    pub fn get_shown_version(&self) -> Version {
+        match self {
+            Self::Visible(entry) | Self::Pinned(entry) => entry.version,
+            Self::Absent | Self::Missing | Self::Blocked(..) => 0,
+        }
+    }
+}
+
 /// A file's newest version on its way through the checks.
 struct Candidate {
     file_key: FileKey,
@@ -83,14 +94,16 @@ struct Candidate {
     watermark: ReadWatermark,
     /// The result of [`VisibilityFilter::find_pinned_fallback`].
     pinned: Option<Entry>,
+    /// The version that a pin keeps, if the read may get it and only a deferral has blocked it.
+    deferred_pinned: Option<Entry>,
     /// Whether `entry` is at least everything that this peer showed before its start.
     is_confirmed: bool,
     /// `false` if the read may not use the published entry, so that `entry` only explains the failure.
     is_settled: bool,
     /// Whether the read must have the transactions of `entry`, so that none is deferred.
     is_required: bool,
-    /// Whether the read may omit the name while it has only deferred versions.
-    may_omit: bool,
+    /// Whether the read is a listing, which shows the state before a deferred version.
+    is_listed: bool,
     /// The visible version, or what blocks `entry`.
     result: Result<Entry, Blocker>,
 }
@@ -123,11 +136,11 @@ impl VisibilityFilter {
             Some(Selection::Published(Some(entry), is_confirmed)) => {
                 self.build_candidate(file_key, entry, is_confirmed, read)
             }
-            Some(Selection::Unpublished(Some(entry))) => {
+            Some(Selection::Unpublished(Some(entry)) | Selection::Deleted(Some(entry))) => {
                 build_blocked(entry, Blocker::UnknownPart { is_available: false })
             }
             Some(Selection::Unsettled(entry)) => build_blocked(entry, Blocker::Outcome),
-            Some(Selection::Unpublished(None)) => return Verdict::Missing,
+            Some(Selection::Unpublished(None) | Selection::Deleted(None)) => return Verdict::Missing,
             Some(Selection::Published(None, _)) | None => return Verdict::Absent,
         };
         match self.evaluate_candidates(vec![candidate], read).await.pop() {
@@ -164,7 +177,7 @@ impl VisibilityFilter {
                 let is_required = required_indexes.contains(&index) || !is_whole;
                 let versions = if is_required { entry.get_last_part_version() } else { 0 }..=entry.version;
                 candidate.pinned.take_if(|pinned| !versions.contains(&pinned.version));
-                (candidate.is_required, candidate.may_omit) = (is_required, true);
+                (candidate.is_required, candidate.is_listed) = (is_required, true);
                 // A read that began after the snapshot may have raised the read watermark above it.
                 if version > entry.version.max(*watermark_version)
                     || (is_required && version < entry.get_last_part_version())
@@ -248,7 +261,7 @@ impl VisibilityFilter {
     }
 
     async fn evaluate_candidates(&self, mut candidates: Vec<Candidate>, read: Read) -> Vec<Verdict> {
-        for rank in [PREFERRED, FALLBACK, PINNED, DEFERRED] {
+        for rank in [PREFERRED, FALLBACK, PINNED, DEFERRED, DEFERRED_PINNED] {
             let undecided = candidates.iter_mut().filter(|candidate| candidate.result.is_err());
             self.make_choices_visible(undecided.collect(), rank, read).await;
         }
@@ -262,16 +275,20 @@ impl VisibilityFilter {
 
     /// Makes visible each candidate's choice of `rank` if it passes.
     async fn make_choices_visible(&self, candidates: Vec<&mut Candidate>, rank: usize, read: Read) {
-        let choices: Vec<(Entry, &mut Candidate)> = (candidates.into_iter())
+        let mut choices: Vec<(Entry, &mut Candidate)> = (candidates.into_iter())
             .filter_map(|candidate| Some((self.rank_choices(candidate, read)[rank]?.clone(), candidate)))
             .collect();
         let versions: Vec<_> = choices.iter().map(|(entry, candidate)| (candidate.file_key, entry)).collect();
         let mut results = self.check_versions(&versions, read).await;
-        if read.permits_pins() {
+        if read.permits_pins() && rank != DEFERRED_PINNED {
             let indexes = Vec::from_iter((0..choices.len()).filter(|&index| !choices[index].1.is_required));
             let versions = Vec::from_iter(indexes.iter().map(|&index| versions[index]));
             let deferrals = self.list_deferrals(&versions, rank != DEFERRED, read).await;
             for (index, _) in indexes.into_iter().zip(deferrals).filter(|&(_, is_deferred)| is_deferred) {
+                let (entry, candidate) = &mut choices[index];
+                if self.get_pinned_entry(candidate.file_key).as_ref() == Some(entry) {
+                    candidate.deferred_pinned = Some(entry.clone());
+                }
                 results[index] = Err(Blocker::Deferred);
             }
         }
@@ -296,10 +313,11 @@ impl VisibilityFilter {
             file_key,
             watermark: self.watermarks.get_watermark(file_key),
             pinned: self.find_pinned_fallback(file_key, read),
+            deferred_pinned: None,
             is_confirmed,
             is_settled: true,
             is_required: false,
-            may_omit: entry.is_tombstone(),
+            is_listed: false,
             result: Err(Blocker::Outcome),
             entry,
         }
@@ -311,7 +329,7 @@ impl VisibilityFilter {
     }
 
     /// Returns the versions that `read` may show without going backward, the preferred one first.
-    fn rank_choices<'a>(&self, candidate: &'a Candidate, read: Read) -> [Option<&'a Entry>; 4] {
+    fn rank_choices<'a>(&self, candidate: &'a Candidate, read: Read) -> [Option<&'a Entry>; 5] {
         let Candidate { entry, watermark, pinned, is_settled, .. } = candidate;
         let newest = Some(entry).filter(|entry| *is_settled && entry.version >= watermark.version);
         // A read watermark above the head was raised by a concurrent read of a newer head.
@@ -333,12 +351,14 @@ impl VisibilityFilter {
             Visibility::Peek => false,
         };
         // Without an earlier state, a deferred version is better than none if all of its transactions are available.
+        let may_omit = candidate.is_listed || entry.is_tombstone();
         let deferred = newest.filter(|_| {
             candidate.result == Err(Blocker::Deferred)
-                && (!candidate.may_omit || self.find_earlier_state(candidate.file_key).has_name)
+                && (!may_omit || self.find_earlier_state(candidate.file_key).has_name)
         });
         let [first, second] = if replaces_file && prefers_returned() { [returned, newest] } else { [newest, returned] };
-        [first, second, pinned, deferred]
+        let deferred_pinned = candidate.deferred_pinned.as_ref().filter(|_| !candidate.is_listed);
+        [first, second, pinned, deferred, deferred_pinned]
     }
 
     /// Checks whether each of `versions`, which have all taken effect, passes now.

@@ -210,8 +210,10 @@ impl VisibilityFilter {
     pub fn record_pinned(&self, file_key: FileKey, entry: &Entry) {
         // The pin records the other files of these transactions in the same step, but no deletions.
         for part @ (part_key, version) in self.list_replaced_pins(file_key, entry) {
+            // The state before a move is a fallback only while the pin has all of it, including a replaced file.
+            let remains_fallback = || self.is_moved_to(part, entry) && !self.find_earlier_state(file_key).has_name;
             let states = [self.read_part(part_key, version), self.view.intents.read_entry(part_key, version)];
-            if states.iter().flatten().any(Entry::is_tombstone) && !self.is_moved_to(part, entry) {
+            if states.iter().flatten().any(Entry::is_tombstone) && !remains_fallback() {
                 self.raise_delivered_version(part_key, version);
             }
         }

@@ -59,6 +59,15 @@ impl VisibilityFilter {
         indexes.into_iter().map(|index| deferrals[index]).collect()
     }
 
+    /// Returns for each of `versions` whether `read` would get an earlier state, because a pin does not have it yet.
+    pub async fn list_pin_lags(&self, versions: &[(FileKey, &Entry)], read: Read) -> Vec<bool> {
+        let is_lagging = |(&(file_key, entry), is_deferred): (&(FileKey, &Entry), bool)| {
+            let is_pending = entry.kind == EntryKind::File && self.get_watermark_version(file_key) < entry.version;
+            is_deferred || is_pending && self.get_pinned_entry(file_key).is_some()
+        };
+        versions.iter().zip(self.list_deferrals(versions, true, read).await).map(is_lagging).collect()
+    }
+
     /// Follows each part that `entry` depends on to the version that a read would get of its log.
     fn list_requirements(&self, file_key: FileKey, entry: &Entry, needs_return: bool, read: Read) -> Requirements {
         let mut files = Vec::new();

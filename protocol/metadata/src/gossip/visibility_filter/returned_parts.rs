@@ -116,6 +116,12 @@ impl VisibilityFilter {
         }
     }
 
+    /// Keeps every read of `file_key` from getting a version below `version`. It lowers no bound on later reads.
+    pub fn end_fallbacks(&self, file_key: FileKey, version: Version) {
+        self.raise_delivered_version(file_key, version);
+        self.watermarks.raise_watermarks(vec![(file_key, self.build_watermark(file_key, version))]);
+    }
+
     /// Deletes all that says which versions of `file_key` this peer has returned or pinned.
     pub fn forget_log(&self, file_key: FileKey, batch: &mut WriteBatch) {
         self.watermarks.forget_watermark(file_key, batch);
