@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use meshdrive_core::content::StripeSet;
+use meshdrive_core::content::{Availability, Content, StripeSet};
 use meshdrive_core::interface::{Consistency, DirectoryEntry, DirectoryPage, DriveError, DriveResult, PageRequest};
 use meshdrive_core::liveness::Liveness;
 use meshdrive_core::path::DrivePath;
@@ -34,9 +34,20 @@ impl Node {
         let replies = join_all(servers.map(|server| self.block_service.confirm_references(server.id, &trees))).await;
         let replies: Vec<_> = (replies.into_iter().collect::<Option<_>>())
             .ok_or_else(|| DriveError::Unavailable("a server did not report its replicas; try again".to_owned()))?;
-        for (index, entry) in entries.into_iter().enumerate() {
+        let (mut lost_contents, mut lost_entries) = (Vec::new(), Vec::new());
+        for (index, (entry, &(file_key, root))) in entries.into_iter().zip(&trees).enumerate() {
             entry.available =
                 replies.iter().fold(0, |stripes, holders| stripes | holders[index].stripes.0) == StripeSet::ALL.0;
+            if !entry.available {
+                self.block_service.void_statements(file_key, root);
+                lost_contents.push((file_key, Content { root, holders: Vec::new() }));
+                lost_entries.push(entry);
+            }
+        }
+        // The listing may have counted a holder that has released its copy. A version remains only if it is in a cache.
+        let cached_flags = self.block_service.check_contents(&lost_contents, timeout).await;
+        for (entry, _) in lost_entries.into_iter().zip(cached_flags).filter(|(_, is_cached)| !is_cached) {
+            (entry.size, entry.version, entry.etag, entry.content_id) = (None, None, None, None);
         }
         Ok(page)
     }

@@ -4,6 +4,7 @@
 //! fetched the delta. Nothing of the file is collected before that.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -42,6 +43,8 @@ impl Repair {
                         repair.block_service.acquire_reference(file_key, root, stripes, sources, STEP_TIMEOUT).await
                 {
                     tracing::debug!(%file_key, %error, "cannot complete a version from its delta");
+                    // The record counts this server, so only a pass repairs and reports the deficit.
+                    repair.replica_reports.late_save_count.fetch_add(1, Ordering::SeqCst);
                 }
             });
         }

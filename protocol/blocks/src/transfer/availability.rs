@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use futures::StreamExt;
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use hashlink::LruCache;
 use meshdrive_core::content::{Availability, Content, Holder, REPLICA_COUNT, StripeSet, TreeRoot};
@@ -15,6 +16,8 @@ use parking_lot::Mutex;
 
 use crate::transfer::BlockService;
 use crate::transfer::messages::{ConfirmReply, ConfirmRequest, MAX_REQUEST_ITEMS};
+use crate::transfer::policy::outage::{Confirmation, Outage};
+use crate::transfer::policy::placement::Placement;
 use crate::transfer::tree_walk::TreeWalk;
 
 /// Trees whose confirmations are remembered.
@@ -26,7 +29,9 @@ const READABILITY_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 struct Confirmations {
-    holders: Vec<Holder>,
+    holders: Vec<Confirmation>,
+    /// The time of the last [`BlockService::void_statements`]. Only later confirmations count.
+    void_time: Option<MonotonicTime>,
     /// Stripes without any chunk.
     empty_stripes: StripeSet,
     next_search_at: MonotonicTime,
@@ -34,7 +39,7 @@ struct Confirmations {
     next_download_search_at: MonotonicTime,
 }
 
-/// The holders that confirmed a tree on demand. A confirmation lasts until its holder restarts.
+/// The holders that confirmed a tree on demand. A confirmation lasts until its holder restarts, or an [`Outage`] voids it.
 pub struct ConfirmationCache(Mutex<LruCache<(FileKey, TreeRoot), Confirmations>>);
 
 impl Default for ConfirmationCache {
@@ -47,7 +52,7 @@ impl Default for ConfirmationCache {
 struct Query {
     tree: (FileKey, TreeRoot),
     missing: StripeSet,
-    /// The servers that held it before their last restart.
+    /// The live servers whose statements no longer count.
     likely_holders: Vec<PeerId>,
 }
 
@@ -78,13 +83,9 @@ impl BlockService {
         contents: &[(FileKey, Content)],
         timeout: Duration,
     ) -> Vec<(TreeRoot, StripeSet)> {
-        let mut queries = Vec::with_capacity(contents.len());
-        for (file_key, content) in contents {
-            let mut query = self.build_query(*file_key, content);
-            if !query.is_resolved() {
-                query.missing.0 &= !self.find_local_stripes(content.root).await.0;
-            }
-            queries.push(query);
+        let mut queries = self.build_queries(contents.iter().map(|(file_key, content)| (*file_key, content)));
+        for query in queries.iter_mut().filter(|query| !query.is_resolved()) {
+            query.missing.0 &= !self.find_local_stripes(query.tree.1).await.0;
         }
         self.resolve_queries(&mut queries, timeout).await;
         queries.iter().map(|query| (query.tree.1, StripeSet(!query.missing.0))).collect()
@@ -142,6 +143,16 @@ impl BlockService {
     ///
     /// It sends no message while each stripe has a holder whose receipt is still valid.
     pub async fn locate_content(&self, file_key: FileKey, content: &Content, timeout: Duration) -> Content {
+        self.locate_holders(file_key, content, timeout).await.0
+    }
+
+    /// Like [`Self::locate_content`], and also returns whether each stripe has a live holder other than this peer.
+    pub(crate) async fn locate_holders(
+        &self,
+        file_key: FileKey,
+        content: &Content,
+        timeout: Duration,
+    ) -> (Content, bool) {
         let mut queries = [self.build_query(file_key, content)];
         self.resolve_queries(&mut queries, timeout).await;
         let mut holders = content.holders.clone();
@@ -153,7 +164,30 @@ impl BlockService {
             holders.retain(|other| other.peer != holder.peer || other.is_delta_holder());
             holders.push(holder);
         }
-        Content { root: content.root, holders }
+        (Content { root: content.root, holders }, queries[0].is_resolved())
+    }
+
+    /// Returns `content` with the servers that retain it now, if one of its holders says that it lacks its share, and
+    /// the others have every stripe.
+    pub(crate) async fn find_moved_content(&self, file_key: FileKey, content: &Content) -> Option<Content> {
+        let (topology, trees) = (self.get_topology(), [(file_key, content.root)]);
+        let ask_servers = async |mut servers: Vec<PeerId>| {
+            servers.retain(|&server| self.liveness.is_live(server));
+            let ask_server =
+                |server| self.environment.run_with_timeout(READABILITY_TIMEOUT, self.confirm_shares(server, &trees));
+            let replies = join_all(servers.into_iter().map(ask_server)).await.into_iter();
+            Vec::from_iter(replies.filter_map(|reply| Some(reply.ok()??.pop()?.0)))
+        };
+        let named = Placement::from_holders(&content.holders);
+        let mut holders = ask_servers(named.iterate_peers().collect()).await;
+        holders.iter().any(|holder| named.get_stripes(holder.peer).0 & !holder.stripes.0 != 0).then_some(())?;
+        let servers = topology.iterate_servers().map(|server| server.id);
+        holders.extend(ask_servers(servers.filter(|&server| named.get_stripes(server).0 == 0).collect()).await);
+        holders.retain(|holder| holder.stripes.0 != 0);
+        let delta_holders = content.holders.iter().filter(|holder| holder.is_delta_holder());
+        let moved =
+            Content { root: content.root, holders: holders.into_iter().chain(delta_holders.copied()).collect() };
+        (moved.count_replicas(|_| true) > 0).then_some(moved)
     }
 
     /// Asks the likely holders and then all servers. After `timeout`, the remaining queries stay unresolved.
@@ -194,7 +228,15 @@ impl BlockService {
 
     /// Returns the servers that have confirmed `root` on demand.
     pub(crate) fn list_confirmed_holders(&self, file_key: FileKey, root: TreeRoot) -> Vec<Holder> {
-        self.confirmations.0.lock().get(&(file_key, root)).map(|entry| entry.holders.clone()).unwrap_or_default()
+        let mut cache = self.confirmations.0.lock();
+        cache.get(&(file_key, root)).iter().flat_map(|entry| &entry.holders).map(|it| it.holder).collect()
+    }
+
+    /// Voids the receipts and the confirmations of `root` on this peer, because its holders seem to lack it.
+    pub fn void_statements(&self, file_key: FileKey, root: TreeRoot) {
+        let mut cache = self.confirmations.0.lock();
+        cache.entry((file_key, root)).or_insert_with(Confirmations::default).void_time =
+            Some(self.environment.get_time());
     }
 
     /// Asks all live servers for `root`, until each of `stripes` has a holder in [`Self::list_confirmed_holders`].
@@ -211,23 +253,39 @@ impl BlockService {
             .await;
     }
 
-    /// Subtracts the stripes that valid receipts or cached confirmations cover.
     fn build_query(&self, file_key: FileKey, content: &Content) -> Query {
-        let mut query = Query { tree: (file_key, content.root), missing: StripeSet::ALL, likely_holders: Vec::new() };
-        if self.is_delta_available(content) {
-            self.apply_holders(&mut query, &content.holders);
-        } else {
-            self.apply_holders(&mut query, &content.list_tree_holders());
-        }
-        if !query.is_resolved() {
-            self.apply_holders(&mut query, &self.list_confirmed_holders(file_key, content.root));
-            // The holder of any other stripe has the index pages.
-            if query.missing != StripeSet::ALL {
-                query.missing.0 &=
-                    !self.confirmations.0.lock().peek(&query.tree).map_or(0, |entry| entry.empty_stripes.0);
+        self.build_queries([(file_key, content)].into_iter()).swap_remove(0)
+    }
+
+    /// Subtracts from each of `contents` the stripes that valid receipts or cached confirmations cover.
+    fn build_queries<'a>(&self, contents: impl Iterator<Item = (FileKey, &'a Content)>) -> Vec<Query> {
+        let topology = self.get_topology();
+        let outage = Outage::new(&topology, &*self.liveness, self.environment.get_time());
+        let build_query = |(file_key, content): (FileKey, &Content)| {
+            let tree = (file_key, content.root);
+            let mut query = Query { tree, missing: StripeSet::ALL, likely_holders: Vec::new() };
+            let (confirmations, empty_stripes, void_time) = (self.confirmations.0.lock().get(&tree))
+                .map(|entry| (entry.holders.clone(), entry.empty_stripes, entry.void_time))
+                .unwrap_or_default();
+            let failures = outage.list_failures_since_receipts(file_key, &content.holders);
+            let has_delta = self.is_delta_available(content);
+            for holder in if has_delta { content.holders.clone() } else { content.list_tree_holders() } {
+                self.apply_holder(&mut query, holder, void_time.is_some() || failures.may_include_keepers(holder.peer));
             }
-        }
-        query
+            if !query.is_resolved() {
+                for confirmation @ Confirmation { holder, time, .. } in confirmations {
+                    let failures = outage.list_failures_since_confirmation(file_key, &confirmation);
+                    let is_void = void_time > Some(time) || failures.may_include_keepers(holder.peer);
+                    self.apply_holder(&mut query, holder, is_void);
+                }
+                // The holder of any other stripe has the index pages.
+                if query.missing != StripeSet::ALL {
+                    query.missing.0 &= !empty_stripes.0;
+                }
+            }
+            query
+        };
+        contents.map(build_query).collect()
     }
 
     /// Returns whether `content` has a delta whose voters are live. The other holders' boot IDs then count, although
@@ -240,13 +298,12 @@ impl BlockService {
         content.holders.iter().filter(|holder| holder.is_delta_holder()).filter(is_live).count() >= REPLICA_COUNT
     }
 
-    fn apply_holders(&self, query: &mut Query, holders: &[Holder]) {
-        for holder in holders.iter().filter(|holder| holder.peer != self.environment.peer_id) {
-            match self.liveness.get_boot_id(holder.peer) {
-                Some(boot_id) if boot_id == holder.boot_id => query.missing.0 &= !holder.stripes.0,
-                Some(_) if !query.likely_holders.contains(&holder.peer) => query.likely_holders.push(holder.peer),
-                _ => {}
-            }
+    /// Counts the stripes of a live `holder`, or has it asked if it has restarted or its statement `is_void`.
+    fn apply_holder(&self, query: &mut Query, holder: Holder, is_void: bool) {
+        match self.liveness.get_boot_id(holder.peer).filter(|_| holder.peer != self.environment.peer_id) {
+            Some(boot_id) if boot_id == holder.boot_id && !is_void => query.missing.0 &= !holder.stripes.0,
+            Some(_) if !query.likely_holders.contains(&holder.peer) => query.likely_holders.push(holder.peer),
+            _ => {}
         }
     }
 
@@ -285,6 +342,7 @@ impl BlockService {
         for (index, query) in queries.iter().enumerate().filter(|(_, query)| !query.is_resolved()) {
             list_servers(query).into_iter().for_each(|server| indexes_by_server.entry(server).or_default().push(index));
         }
+        let (time, roster_version) = (self.environment.get_time(), self.get_topology().roster.version);
         let mut replies = FuturesUnordered::new();
         for (server, indexes) in indexes_by_server {
             let trees: Vec<_> = indexes.iter().map(|&index| queries[index].tree).collect();
@@ -298,8 +356,8 @@ impl BlockService {
                 queries[index].missing.0 &= !(holder.stripes.0 | empty_stripes.0);
                 let entry = cache.entry(queries[index].tree).or_insert_with(Confirmations::default);
                 entry.empty_stripes.0 |= empty_stripes.0;
-                entry.holders.retain(|other| other.peer != holder.peer);
-                entry.holders.extend((holder.stripes.0 != 0).then_some(holder));
+                entry.holders.retain(|other| other.holder.peer != holder.peer);
+                entry.holders.extend((holder.stripes.0 != 0).then_some(Confirmation { holder, time, roster_version }));
             }
         }
     }

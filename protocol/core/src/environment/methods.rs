@@ -135,6 +135,7 @@ declare_methods! {
     609 REGISTER_SUBSCRIPTION: Members,
     610 QUERY_PROGRESS: Members,
     611 FIND_COPIES: Members,
+    612 FIND_OBJECTS: Members,
     615 FETCH_RECENT_TREE: Members,
     620 SEND_FRAGMENT: WritersAndServers,
     621 RENEW_UPLOAD: WritersAndServers,

@@ -264,6 +264,7 @@ impl Uploader {
             self.recent_copies.store_tree(self.block_service.get_environment(), key, tree);
             return Ok(prepared);
         }
-        collect_receipts(&self.block_service.begin_upload(options), Some(content.tree), base.as_ref()).await
+        let upload = self.block_service.begin_upload(options).with_base_key(source.file_key);
+        collect_receipts(&upload, Some(content.tree), base.as_ref()).await
     }
 }

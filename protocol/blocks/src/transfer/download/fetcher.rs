@@ -10,7 +10,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, Either, select, try_join_all};
 use meshdrive_core::backoff::Backoff;
 use meshdrive_core::chunk_store::Protection;
-use meshdrive_core::content::StripeSet;
+use meshdrive_core::content::{StripeSet, TreeRoot};
 use meshdrive_core::content_tree::ContentError;
 use meshdrive_core::environment::{MonotonicTime, Priority, StorageError};
 use meshdrive_core::ids::{FileKey, ObjectId, PeerId, compute_rendezvous_weight};
@@ -115,6 +115,7 @@ impl Fetcher {
         match select(pin!(attempts), pin!(self.wait_until_stalled(self.timeout, self.timeout))).await {
             Either::Left((result, _)) => result,
             Either::Right(_) => {
+                self.origin.root.inspect(|&root| self.block_service.void_statements(self.origin.file_key, root));
                 Err(ContentError::Unavailable(format!("no holder has delivered any content for {:?}", self.timeout)))
             }
         }
@@ -183,10 +184,21 @@ impl Fetcher {
             let held = self.block_service.list_confirmed_holders(self.origin.file_key, root).into_iter();
             let held = held.filter(|holder| self.block_service.liveness.is_live(holder.peer));
             let known = held.fold(!stripes, |known, holder| known | holder.stripes.0);
+            if known != StripeSet::ALL.0 && self.request_from_other_trees(root, &objects).await? {
+                return Ok(());
+            }
             self.block_service.add_site_stripes(&mut [(root, StripeSet(known))], SITE_SEARCH_TIMEOUT).await;
             self.request_objects(&objects, ticket, &[]).await?;
         }
         Ok(())
+    }
+
+    /// Fetches `objects` from servers that retain them for another tree than `root`. Returns whether all are stored.
+    async fn request_from_other_trees(&self, root: TreeRoot, objects: &[SizedObject]) -> Result<bool, StorageError> {
+        let ids = Vec::from_iter(objects.iter().map(|object| object.id));
+        let sources = self.block_service.find_object_sources(root, &ids).await.into_iter();
+        try_join_all(sources.map(|(server, ids)| self.request_batch(vec![Source::Holder(server)], ids))).await?;
+        Ok(ids.iter().all(|&id| self.block_service.store.contains(id)))
     }
 
     /// Returns whether this fetch searches all servers when its sources fail. A laptop leaves that to its gateways.

@@ -6,6 +6,7 @@
 mod fetcher;
 mod in_flight;
 mod locate;
+mod object_sources;
 mod pipeline;
 mod prefetch;
 mod reply_limiter;
@@ -53,6 +54,7 @@ pub struct DownloadState {
     pub in_flight: in_flight::InFlightTable,
     tracker: Mutex<Tracker>,
     forests: locate::Forests,
+    object_sources: object_sources::ObjectSources,
     reply_limiter: reply_limiter::ReplyLimiter,
     /// Bounds this peer's requests that each source may hold until its own fetches end.
     deferred_request_limits: Mutex<HashMap<(PeerId, Priority), Arc<Semaphore>>>,
@@ -71,6 +73,7 @@ impl Default for DownloadState {
             in_flight: in_flight::InFlightTable::default(),
             tracker: Mutex::default(),
             forests: locate::Forests::default(),
+            object_sources: object_sources::ObjectSources::default(),
             reply_limiter: reply_limiter::ReplyLimiter::default(),
             deferred_request_limits: Mutex::default(),
             recent_roots: Mutex::new(LruCache::new(MAX_RECENT_ROOTS)),

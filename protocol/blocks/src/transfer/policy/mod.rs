@@ -2,7 +2,9 @@
 
 pub mod broadcast;
 pub mod forest;
+pub mod former_homes;
 pub mod keepers;
+pub mod outage;
 pub mod placement;
 pub mod sources;
 #[cfg(test)]

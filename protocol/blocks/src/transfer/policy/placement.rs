@@ -8,6 +8,7 @@ use meshdrive_core::roster::{LinkClass, Peer, Roster};
 use meshdrive_core::topology::{Health, Topology};
 use serde::{Deserialize, Serialize};
 
+use super::former_homes::FormerSites;
 use super::weights::{PlacementKey, compute_score};
 
 /// The most servers of one site that share a replica's stripes. Twelve holders keep a record under 1 KB.
@@ -123,7 +124,8 @@ struct Candidate<'a> {
 /// different hosts, and at 2 or more sites where the drive has them. If no other server of a second site is up, a
 /// writing server holds a fourth copy.
 ///
-/// The holders of a file in a home are that site's servers, as far as those suffice, and need no second site.
+/// The holders of a file in a home are that site's servers, as far as those suffice, and need no second site. Most are
+/// outside its [`FormerSites`].
 pub struct Planner<'a> {
     topology: &'a Topology,
     candidates: Vec<Candidate<'a>>,
@@ -132,6 +134,7 @@ pub struct Planner<'a> {
     /// Ranks the servers for a repair.
     repair_key: Option<PlacementKey>,
     home_site: Option<SiteId>,
+    former_sites: FormerSites,
 }
 
 impl<'a> Planner<'a> {
@@ -172,7 +175,16 @@ impl<'a> Planner<'a> {
         {
             candidates.push(Candidate { peer, health: Health::Responsive, site_score: u64::MAX, rank: 0 });
         }
-        Self { topology, candidates, writer, required_site_count: site_count, repair_key: None, home_site }
+        let former_sites = FormerSites::new(&topology.roster, file_key);
+        Self {
+            topology,
+            candidates,
+            writer,
+            required_site_count: site_count,
+            repair_key: None,
+            home_site,
+            former_sites,
+        }
     }
 
     /// Ranks the servers for further copies of `root`. The ranking of its save would choose the neighbor of a lost server.
@@ -300,7 +312,8 @@ impl<'a> Planner<'a> {
     }
 
     fn count_shortfall(&self, holders: &[&Peer], replica_count: usize) -> usize {
-        replica_count.saturating_sub(self.count_hosts(holders)).max(self.count_missing_sites(holders))
+        let missing_host_count = replica_count.saturating_sub(self.count_hosts(holders));
+        missing_host_count.max(self.count_missing_sites(holders)).max(self.former_sites.count_missing_hosts(holders))
     }
 
     /// The writer's own copy counts only toward the sites.

@@ -44,8 +44,8 @@ impl Upload {
         let (ids, objects): (Vec<_>, Vec<Bytes>) =
             objects.into_iter().map(|(object, bytes)| (object.id, bytes)).unzip();
         (ids.len() <= MAX_REQUEST_ITEMS && self.is_delta_faster(sum_lengths(&objects))).then_some(())?;
-        let holders =
-            self.select_valid_holders(block_service.locate_content(file_key, base, self.options.timeout).await)?;
+        let (base, is_held) = block_service.locate_holders(file_key, base, self.options.timeout).await;
+        let holders = self.select_valid_holders(base).filter(|_| is_held)?;
         *self.delta_root.lock() = Some(root);
         block_service.record_delta(file_key, root, ids);
         let receivers =

@@ -9,6 +9,7 @@ mod announce;
 mod delivery;
 mod delta;
 mod export;
+mod moved_base;
 mod receipts;
 mod schedule;
 mod stream;
@@ -106,6 +107,8 @@ enum Mode {
 pub struct Upload {
     block_service: Arc<BlockService>,
     options: UploadOptions,
+    /// The log under which servers hold the base.
+    base_key: FileKey,
     /// Whether the save may commit fast, even if `options` has no voters that could hold the tree.
     may_commit_fast: bool,
     attempt: Option<UploadAttempt>,
@@ -158,6 +161,7 @@ impl BlockService {
         }
         Upload {
             block_service: self.clone(),
+            base_key: options.file_key,
             options,
             may_commit_fast,
             attempt: None,
@@ -358,7 +362,7 @@ impl Upload {
             if base.is_some_and(|base| Placement::from_holders(&base.holders).is_striped()) {
                 block_service.push_short_objects(*file_key, tree.root, objects.clone());
             }
-            return ReceiptCollector::new(self, tree, locate_base.await.as_ref(), None, objects).collect().await;
+            return self.collect_inline_receipts(tree, locate_base.await.as_ref(), objects).await;
         };
         let base = locate_base.await;
         let (placement, pending_objects) = stream.wait_for_departure().await?;

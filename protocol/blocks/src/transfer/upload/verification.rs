@@ -19,6 +19,8 @@ use parking_lot::Mutex;
 
 use crate::transfer::BlockService;
 use crate::transfer::messages::{ConfirmReply, ConfirmRequest, MAX_REQUEST_ITEMS};
+use crate::transfer::policy::former_homes::FormerSites;
+use crate::transfer::policy::placement::Placement;
 
 /// The holder of an older receipt is asked again. This bounds how long before a save's return a crash can go unnoticed.
 const MAX_UNVERIFIED_AGE: Duration = Duration::from_secs(2);
@@ -83,8 +85,8 @@ impl BlockService {
             .then(|| replies.into_iter().filter_map(Result::err).collect())
     }
 
-    /// Returns whether every holder of `content` retains its share. It asks those without a recent receipt from their
-    /// current boot.
+    /// Returns whether every holder of `content` retains its share, and the file's home has not left their site. It asks
+    /// those without a recent receipt from their current boot.
     pub async fn verify_receipts(self: &Arc<Self>, file_key: FileKey, content: &Content) -> bool {
         let (now, release_count) = (self.environment.get_time(), self.get_release_count(file_key, content.root));
         let verify_holder = async |holder: &Holder| {
@@ -107,7 +109,11 @@ impl BlockService {
             }
             is_retained
         };
-        join_all(content.holders.iter().map(verify_holder)).await.into_iter().all(|is_valid| is_valid)
+        let are_retained =
+            join_all(content.holders.iter().map(verify_holder)).await.into_iter().all(|is_valid| is_valid);
+        let roster = &self.get_topology().roster;
+        are_retained
+            && FormerSites::new(roster, file_key).allow_placement(roster, &Placement::from_holders(&content.holders))
             && self.get_release_count(file_key, content.root) == release_count
     }
 
