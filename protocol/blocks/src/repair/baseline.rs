@@ -114,7 +114,8 @@ impl Baseline {
             && view.target_replica_count == self.view.target_replica_count;
         let (mut absent_count, mut deficit_count) = (0, 0);
         for (server, counted) in &self.servers {
-            match *view.servers.get(server).filter(|_| view.host_ids[server] == self.view.host_ids[server])? {
+            let get_location = |view: &ServerView| (view.host_ids[server], view.site_ids[server]);
+            match *view.servers.get(server).filter(|_| get_location(view) == get_location(&self.view))? {
                 Presence::Live(boot_id) if self.has_valid_statements(*server, boot_id) => {}
                 Presence::Absent => {
                     (absent_count, deficit_count) = (absent_count + 1, counted.dependent_count.max(deficit_count));

@@ -114,7 +114,9 @@ impl Repair {
             let lacks_home_copy = view.get_home(file_key).is_some_and(|home| {
                 home.has_quorum && content.count_replicas(|holder| home.servers.contains(&holder.peer)) == 0
             });
-            (lacks_home_copy || view.lacks_replicas(&content.holders, ServerView::is_confirmed))
+            // A holder may have changed its site during the save.
+            let lacks_sites = view.get_home(file_key).is_none() && view.lacks_sites(file_key, &content.holders);
+            (lacks_home_copy || lacks_sites || view.lacks_replicas(&content.holders, ServerView::is_confirmed))
                 && self.block_service.get_reference(file_key, content.root).is_some()
         }) {
             self.replica_reports.late_save_count.fetch_add(1, Ordering::SeqCst);
@@ -467,7 +469,8 @@ impl Repair {
             *report.incomplete_counts.entry(volume).or_default() += u64::from(view.lacks_sites(file_key, holders));
         }
         let lacks_replicas = view.lacks_replicas(holders, ServerView::is_confirmed)
-            || home.is_some_and(|home| !home.is_local) && view.lacks_off_site_copy(evaluated, holders);
+            || home.is_some_and(|home| !home.is_local) && view.lacks_off_site_copy(evaluated, holders)
+            || view.needs_draining_site(evaluated);
         // A tree that is lost already does not hold up a removal.
         let is_source = |holder: &Holder| view.is_expected(holder) || view.get_boot_id(holder.peer).is_some();
         let is_draining = view.has_draining_holder(holders) || view.is_retired() && evaluated.reference.stripes.0 == 0;

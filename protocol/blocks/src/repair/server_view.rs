@@ -13,7 +13,8 @@ use serde::{Deserialize, Serialize};
 use crate::repair::Repair;
 use crate::repair::retention_states::EvaluatedReference;
 
-/// A hash of the live servers with their boot IDs, of the draining servers, and of the servers of each home.
+/// A hash of the live servers with their boot IDs, of the draining servers, of the hosts and sites, and of the servers of
+/// each home.
 pub(crate) type ServersDigest = [u8; 16];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,6 +40,11 @@ impl HomeView {
     /// A home that is cut off repairs its content itself, and the other sites leave their copies of it as they are.
     pub fn is_maintained(&self) -> bool {
         self.is_local || self.has_quorum
+    }
+
+    /// A newest version needs a holder outside the home. An earlier one never leaves the site, but keeps a copy that has left.
+    fn requires_off_site_copy(&self, evaluated: &EvaluatedReference) -> bool {
+        evaluated.is_newest || !self.is_local && evaluated.reference.stripes.0 != 0
     }
 }
 
@@ -78,7 +84,7 @@ impl ServerView {
     pub fn hash_servers(&self) -> ServersDigest {
         let servers: Vec<_> = self.iterate_live_servers().map(|server| (server, self.get_boot_id(server))).collect();
         let homes = Vec::from_iter(self.homes.iter().map(|(volume, home)| (volume, &home.servers)));
-        truncate_hash(hash_value("counted servers", &(servers, &self.draining, homes)))
+        truncate_hash(hash_value("counted servers", &(servers, &self.draining, &self.host_ids, &self.site_ids, homes)))
     }
 
     /// Returns a hash of the servers of the home `volume`, with the boot IDs of the live ones.
@@ -140,9 +146,39 @@ impl ServerView {
             let host_count = self.count_hosts(&Vec::from_iter(servers), is_counted);
             return self.count_hosts(holders, is_counted) < host_count.min(REPLICA_COUNT);
         }
-        let sites = holders.iter().filter(|holder| self.is_expected(holder));
+        self.has_several_sites && self.count_sites(holders, |holder| self.is_expected(holder)) < 2
+    }
+
+    fn count_sites(&self, holders: &[Holder], filter: impl Fn(&Holder) -> bool) -> usize {
+        let sites = holders.iter().filter(|holder| filter(holder));
         let sites: Vec<_> = sites.map(|&holder| Holder { peer: self.site_ids[&holder.peer], ..holder }).collect();
-        self.has_several_sites && count_replicas(&sites, |_| true) < 2
+        count_replicas(&sites, |_| true)
+    }
+
+    /// Returns whether the tree of `evaluated` is at a second site only because of live holders that drain, although the
+    /// roster has a server that could replace them.
+    ///
+    /// A drain ends for good, so it waits for such a server, however long that has been down.
+    pub fn needs_draining_site(&self, evaluated: &EvaluatedReference) -> bool {
+        let holders = &evaluated.state.holders;
+        let is_staying = |holder: &Holder| self.is_expected(holder);
+        let is_present = |holder: &Holder| is_staying(holder) || self.get_boot_id(holder.peer).is_some();
+        let mut servers = self.servers.keys().filter(|server| !self.draining.contains(server));
+        if !self.has_draining_holder(holders) {
+            false
+        } else if let Some(home) = self.get_home(evaluated.reference.file_key) {
+            let has_off_site_copy = |filter: &dyn Fn(&Holder) -> bool| {
+                count_replicas(holders, |holder| !home.servers.contains(&holder.peer) && filter(holder)) > 0
+            };
+            home.requires_off_site_copy(evaluated)
+                && servers.any(|server| !home.servers.contains(server))
+                && has_off_site_copy(&is_present)
+                && !has_off_site_copy(&is_staying)
+        } else {
+            BTreeSet::from_iter(servers.map(|server| self.site_ids[server])).len() >= 2
+                && self.count_sites(holders, is_present) >= 2
+                && self.count_sites(holders, is_staying) < 2
+        }
     }
 
     /// Returns whether some stripe of `holders` exists only at the site of `home`, although the drive has another.
@@ -157,12 +193,10 @@ impl ServerView {
     }
 
     /// Returns whether the tree of `evaluated` needs a holder outside its home that `holders` lack, and a server could take it.
-    ///
-    /// A newest version needs one. An earlier one never leaves the site, but keeps a copy that has left.
     pub fn lacks_off_site_copy(&self, evaluated: &EvaluatedReference, holders: &[Holder]) -> bool {
         let Some(home) = self.get_home(evaluated.reference.file_key) else { return false };
         let is_off_site = |server: &PeerId| !home.servers.contains(server) && !self.draining.contains(server);
-        (evaluated.is_newest || !home.is_local && evaluated.reference.stripes.0 != 0)
+        home.requires_off_site_copy(evaluated)
             && count_replicas(holders, |holder| is_off_site(&holder.peer) && self.is_expected(holder)) == 0
             && self.iterate_live_servers().any(|server| is_off_site(&server))
     }
