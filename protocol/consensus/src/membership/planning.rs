@@ -6,7 +6,7 @@ use std::time::Duration;
 use meshdrive_core::content::REPLICA_COUNT;
 use meshdrive_core::environment::{Environment, MonotonicTime};
 use meshdrive_core::ids::{BootId, Generation, PeerId, ShardId};
-use meshdrive_core::roster::{AcceptorSet, FAST_QUORUM_SIZE, Roster, Shard};
+use meshdrive_core::roster::{AcceptorSet, FAST_QUORUM_SIZE, Peer, Roster, Shard};
 use meshdrive_roster::{get_acceptor_count, select_acceptors, select_home_acceptors};
 
 use crate::membership::boot_history::BootHistories;
@@ -261,11 +261,29 @@ impl ServerHealth {
         hosts.len() < get_acceptor_count(roster, id)
     }
 
+    /// Returns as many absent `acceptors` of a home as its site has stable spare hosts.
+    fn list_replaceable_acceptors(&self, roster: &Roster, id: ShardId, acceptors: &[PeerId]) -> Vec<PeerId> {
+        let (mut absent, present): (Vec<PeerId>, Vec<_>) = (acceptors.iter())
+            .filter(|&&server| is_at_home(roster, id, server))
+            .partition(|&&server| self.get_health(server) == Health::Absent);
+        let is_spare = |server: &&Peer| {
+            is_at_home(roster, id, server.id)
+                && !server.is_draining
+                && matches!(self.get_health(server.id), Health::Stable(_))
+                && present.iter().filter_map(|&other| roster.get_peer(other)).all(|other| other.host != server.host)
+        };
+        if !absent.is_empty() {
+            absent.truncate(BTreeSet::from_iter(roster.iterate_servers().filter(is_spare).map(|it| &it.host)).len());
+        }
+        absent
+    }
+
     fn plan_shard(&self, roster: &Roster, id: ShardId, shard: &Shard) -> Option<AcceptorSet> {
         let (current, is_degraded) = (&shard.get_acceptor_set().acceptors, self.is_degraded(roster, id, shard));
+        let replaceable = self.list_replaceable_acceptors(roster, id, current);
         let is_eligible = |server: PeerId| match self.get_health(server) {
             // A remote replacement would stop the home's cold start in an outage.
-            _ if is_at_home(roster, id, server) && current.contains(&server) => true,
+            _ if is_at_home(roster, id, server) && current.contains(&server) => !replaceable.contains(&server),
             Health::Stable(_) => true,
             // A server that was replaced gets the shard back only once it is stable, so one that flaps moves nothing.
             Health::Live(_) => {

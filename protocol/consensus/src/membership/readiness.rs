@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
+use meshdrive_core::content::REPLICA_COUNT;
 use meshdrive_core::environment::{Method, Request};
 use meshdrive_core::ids::{PeerId, ShardId};
 use meshdrive_core::roster::{AcceptorSet, Roster, Shard};
@@ -70,10 +71,16 @@ impl Membership {
     }
 
     /// Returns the shards whose saves wait although all acceptors are reachable: for their catch-ups, or for a move
-    /// from too few of them.
+    /// from too few of them. It adds the homes whose quorum is live, but has too few acceptors for a save.
     pub fn list_waiting_shards(&self) -> BTreeSet<ShardId> {
         let roster = self.roster.get_roster();
-        let small_shards = roster.iterate_shards().filter(|(_, shard)| !has_enough_acceptors(shard));
+        let lacks_live_acceptors = |shard: &Shard| {
+            let acceptors = shard.get_active_sets().iter().flat_map(|set| &set.acceptors);
+            BTreeSet::from_iter(acceptors.filter(|&&server| self.liveness.is_live(server))).len() < REPLICA_COUNT
+        };
+        let small_shards = roster.iterate_shards().filter(|&(id, shard)| {
+            !has_enough_acceptors(shard) || roster.get_home_site(id).is_some() && lacks_live_acceptors(shard)
+        });
         let shards = self.iterate_stalled_shards(&roster).chain(small_shards).map(|(id, _)| id).collect();
         &shards - &BTreeSet::from_iter(self.list_shards_without_quorum())
     }

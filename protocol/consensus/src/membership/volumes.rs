@@ -132,20 +132,21 @@ impl Membership {
         Ok(volume)
     }
 
-    /// Returns the first acceptors of a home at `site`, provided that a quorum of them is reachable.
+    /// Returns the first acceptors of a home at `site`, provided that enough of them are reachable for a save.
     fn plan_home(&self, roster: &Roster, site: SiteId) -> DriveResult<(SiteId, AcceptorSet)> {
         check_home_site(roster, site).map_err(convert_roster_error)?;
         let acceptors = select_home_acceptors(roster, ShardId(roster.shards.len() as u16), site);
         let boot_ids = acceptors.iter().filter_map(|&id| Some((id, self.liveness.get_boot_id(id)?))).collect();
         let set = AcceptorSet { acceptors, boot_ids };
-        self.check_live_quorum(roster, &set).map(|()| (site, set))
+        self.check_live_count(roster, &set, REPLICA_COUNT).map(|()| (site, set))
     }
 
-    fn check_live_quorum(&self, roster: &Roster, set: &AcceptorSet) -> DriveResult<()> {
+    fn check_live_count(&self, roster: &Roster, set: &AcceptorSet, min_count: usize) -> DriveResult<()> {
         let is_live = |server| self.liveness.is_live(server);
         let names = format_peer_names(roster, set.acceptors.iter().copied().filter(|&server| !is_live(server)));
         let detail = format!("the home needs these servers, which are unreachable: {names}");
-        set.has_quorum(is_live).then_some(()).ok_or(DriveError::Unavailable(detail))
+        let live_count = set.acceptors.iter().filter(|&&server| is_live(server)).count();
+        (live_count >= min_count).then_some(()).ok_or(DriveError::Unavailable(detail))
     }
 
     /// Waits up to `timeout` while `build_change` lacks a server. Liveness shows a site seconds after its return.
@@ -177,7 +178,8 @@ impl Membership {
                 if home.site == site {
                     return Ok(None);
                 }
-                self.check_live_quorum(roster, roster.shards[usize::from(home.shard.0)].get_acceptor_set())?;
+                let set = roster.shards[usize::from(home.shard.0)].get_acceptor_set();
+                self.check_live_count(roster, set, set.get_quorum_size())?;
                 self.plan_home(roster, site)?;
             }
             Ok(Some(RosterChange::ChangeVolume(VolumeChange::MoveHome(volume.id, site))))

@@ -62,7 +62,10 @@ impl Consensus {
         let find_downtime = Arc::new(find_downtime);
         let shared_function = find_downtime.clone();
         let predicate = Box::new(move |server| shared_function(server).is_some());
-        let proposer = Arc::new(Proposer::new(reader.clone(), roster_lease.clone(), events.clone(), predicate));
+        let shared_function = find_downtime.clone();
+        let is_down = Box::new(move |server| shared_function(server) > Some(Duration::ZERO));
+        let proposer =
+            Arc::new(Proposer::new(reader.clone(), roster_lease.clone(), events.clone(), predicate, is_down));
         let recovery = Recovery::start(reader.clone(), acceptor, proposer.clone(), find_downtime);
         Arc::new(Self { reader, proposer, recovery, roster_lease, events })
     }

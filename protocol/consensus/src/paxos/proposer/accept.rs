@@ -23,7 +23,7 @@ const BUSY_LOG_COUNT: usize = 8;
 /// A record that this peer has certified.
 pub struct Decision {
     pub head: Arc<CertifiedRecord>,
-    /// The other peers that have synced it.
+    /// The peers that are known to have synced it.
     pub replicas: BTreeSet<PeerId>,
 }
 

@@ -20,7 +20,6 @@ use super::Proposer;
 use super::accept::{Decision, Durability};
 use super::locks::{BuildGuard, LogLock, QueueWait};
 use super::prepare::{Prepared, Purpose};
-use super::replication::get_required_replica_count;
 use crate::paxos::client::STEP_TIMEOUT;
 use crate::paxos::messages::{Proposal, Rejection};
 use crate::paxos::reader::QuorumView;
@@ -327,9 +326,10 @@ impl<'a> Commit<'a> {
     async fn finish_commit(&mut self, record: SignedRecord, decision: Decision) -> Result<Committed, ConsensusError> {
         let (Decision { head, mut replicas }, timeout) = (decision, self.retry.get_remaining_time());
         Box::pin(self.proposer.add_replicas(&head, &mut replicas, stream::pending().boxed(), timeout)).await;
-        if replicas.len() < get_required_replica_count(self.request.log) {
+        if self.proposer.count_missing_replicas(self.request.log, &replicas) > 0 {
             return Err(self.report_unknown_outcome());
         }
+        replicas.remove(&self.proposer.environment.peer_id);
         self.lock.record_progress();
         Ok(Committed { record, head, replicas: replicas.into_iter().collect() })
     }
@@ -455,7 +455,7 @@ impl<'a> Commit<'a> {
         self.check_horizon(view)?;
         view.check_claim(self.request.claim, self.proposer.environment.peer_id)?;
         self.proposer.check_server_count(view.log)?;
-        self.proposer.check_acceptor_count(view.log)?;
+        self.proposer.check_acceptor_count(view)?;
         let context = self.proposer.build_context(&self.request, view, self.retry.get_remaining_time()).await?;
         Ok(BuildContext { attempt: self.build_count, sent_key_version: self.sent_key_version, ..context })
     }

@@ -56,6 +56,8 @@ pub struct Proposer {
     pub(crate) roster_lease: Arc<RosterLease>,
     events: EventSender,
     is_suspect: ServerPredicate,
+    /// Holds for the suspect servers that are not live.
+    is_down: ServerPredicate,
     metrics: Metrics,
     save_window: SaveWindow,
     batches: ProposalBatches,
@@ -71,6 +73,7 @@ impl Proposer {
         roster_lease: Arc<RosterLease>,
         events: EventSender,
         is_suspect: ServerPredicate,
+        is_down: ServerPredicate,
     ) -> Self {
         let LogReader { environment, roster, logs, client, metrics, .. } = (*reader).clone();
         let cutover_requests = create_request_batcher(environment.clone());
@@ -86,6 +89,7 @@ impl Proposer {
             roster_lease,
             events,
             is_suspect,
+            is_down,
             metrics,
             save_window,
             batches: ProposalBatches::default(),
