@@ -16,6 +16,7 @@ mod expiry;
 mod fast_commits;
 mod fences;
 mod file_set_timeouts;
+mod home_servers;
 mod homes;
 mod lease_endings;
 mod leases;
