@@ -42,7 +42,7 @@ impl Packs {
         };
         let is_due = is_due(&self.index.lock());
         if is_due && let Ok(file) = run_disk_call(|| self.files.open_pack(extent.pack, false)) {
-            // The descriptor reports a failure to the next sync too, and a later descriptor's copies are read back.
+            // The descriptor reports a failure to the next sync too, and a later descriptor's copies are written again.
             file.sync().await.ok();
         }
     }
@@ -168,10 +168,10 @@ impl Packs {
         retention: Retention,
         mut copies: Vec<ObjectCopy>,
     ) -> Result<(), StorageError> {
-        self.sync_copies(&copies).await?;
         if copies.iter().any(|copy| !copy.file.has_seen_all_writes) {
-            copies = self.run_blocking(|packs| packs.select_intact_copies(copies)).await;
+            copies = self.run_blocking(|packs| packs.rewrite_intact_copies(copies)).await?;
         }
+        self.sync_copies(&copies).await?;
         for copy in &copies {
             let mut index = self.index.lock();
             let old = index.get_location(copy.id);
@@ -181,14 +181,23 @@ impl Packs {
         Ok(())
     }
 
-    /// Reads `copies` back. The pack of a damaged one is marked, so that the next pass verifies and drops the object.
-    fn select_intact_copies(&self, mut copies: Vec<ObjectCopy>) -> Vec<ObjectCopy> {
-        copies.retain(|copy| {
-            let is_intact = self.files.read_extent(copy.extent).is_ok_and(|bytes| ObjectId::compute(&bytes) == copy.id);
-            self.index.lock().get_pack(copy.extent.pack).needs_verification |= !is_intact;
-            is_intact
-        });
-        copies
+    /// Reads `copies` back, and writes the intact ones again in place. After a failed write-back, the page cache has their
+    /// bytes although the disk does not, and no sync would write them.
+    ///
+    /// The pack of a damaged one is marked, so that the next pass verifies and drops the object.
+    fn rewrite_intact_copies(self: &Arc<Self>, copies: Vec<ObjectCopy>) -> Result<Vec<ObjectCopy>, StorageError> {
+        let mut intact_copies = Vec::new();
+        for copy in copies {
+            let Extent { pack, offset, .. } = copy.extent;
+            match self.files.read_extent(copy.extent).ok().filter(|bytes| ObjectId::compute(bytes) == copy.id) {
+                Some(bytes) => {
+                    copy.file.write_at(offset, &bytes).map_err(|error| self.handle_write_error(Some(pack), error))?;
+                    intact_copies.push(copy);
+                }
+                None => self.index.lock().get_pack(pack).needs_verification = true,
+            }
+        }
+        Ok(intact_copies)
     }
 
     /// Returns `entries` as their own copies if they are most of the large pack `id`, or if that takes retained objects
