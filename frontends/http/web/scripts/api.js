@@ -31,6 +31,15 @@ export function isOutage(error) {
 }
 
 /**
+ * Returns whether the write that failed with `error` may have been applied.
+ *
+ * @param {unknown} error
+ */
+export function isOutcomeUnknown(error) {
+  return error instanceof NoReplyError || hasCode(error, "outcome_unknown");
+}
+
+/**
  * @param {unknown} error
  * @param {string[]} codes
  */
@@ -151,6 +160,32 @@ export async function readWithOfflineFallback(read, isComplete = () => true) {
     }
   }
   return read({ consistency: "offline" });
+}
+
+/**
+ * Queries a whole tree, or what the peer has stored of it while it cannot reach its servers.
+ *
+ * @template {{omitted_volumes?: string[]}} Reply
+ * @param {string} prefix
+ * @param {string} path
+ * @param {Query} query
+ * @param {AbortSignal} signal
+ * @returns {Promise<Reply & {omission: string}>} `omission` names what the reply lacks, and is empty if it is complete.
+ */
+export async function queryTree(prefix, path, query, signal) {
+  try {
+    /** @type {Reply} */
+    const reply = await callApi("GET", buildUrl(prefix, path, query), { signal });
+    const volumes = reply.omitted_volumes?.join(", ");
+    return { ...reply, omission: volumes ? `without the unreachable ${volumes}` : "" };
+  } catch (error) {
+    if (!hasCode(error, "catching_up", "unavailable")) {
+      throw error;
+    }
+  }
+  /** @type {Reply} */
+  const reply = await callApi("GET", buildUrl(prefix, path, { ...query, consistency: "offline" }), { signal });
+  return { ...reply, omission: "incomplete: the servers are unreachable, so this is only what this peer has stored" };
 }
 
 /**

@@ -21,6 +21,7 @@ const BASES_BY_DECISION = /** @type {const} */ ({ inferred: "newest", doubtful: 
  * @property {number} minVersion The newest version that was downloaded or uploaded.
  * @property {Record<string, number>} saved The content of the last upload, with its modification time.
  * @property {string} [savedEtag] The version that the last upload saved.
+ * @property {string} [savedPath] The path of the last upload, in the spelling of its local file.
  * @property {Record<string, number>} read Each content that was downloaded since, with the time of its first download.
  */
 
@@ -66,25 +67,27 @@ export function recordDownload(path, info, isNewest) {
 /**
  * @param {VersionInfo} info
  * @param {File} file
+ * @param {string} savedPath
  */
-export function recordUpload({ path, version, etag, content_id }, file) {
+export function recordUpload({ path, version, etag, content_id }, file, savedPath) {
   const saved = { [content_id ?? ""]: file.lastModified };
-  setBaseRecord(path, { minVersion: version, saved, savedEtag: etag, read: {} });
+  setBaseRecord(path, { minVersion: version, saved, savedEtag: etag, savedPath, read: {} });
 }
 
 /**
- * Returns whether `file` continues this browser's last upload, and so lacks the changes from that to `newest`.
+ * Returns whether `file` has the changes that lead to `newest` from this browser's last upload, or else from the content
+ * before `newest`.
  *
- * A download of `newest` in between may have been cancelled, or only for viewing.
+ * A download of `newest` proves nothing: it may have been cancelled, or only for viewing.
  *
  * @param {VersionInfo} newest
  * @param {File} file
  * @param {AbortSignal} signal
  * @returns {Promise<Base>}
  */
-export async function compareWithLastUpload({ path, version, content_id }, file, signal) {
+export async function compareWithOlderContent({ path, version, content_id, moved_from }, file, signal) {
   const { saved, savedEtag } = getBaseRecord(path);
-  if (!savedEtag || (content_id ?? "") in saved) {
+  if (savedEtag ? (content_id ?? "") in saved : version === 1 && !moved_from) {
     return "newest";
   }
   const isTooLarge = file.size > MAX_COMPARED_BYTES;
@@ -126,10 +129,16 @@ export async function findStalePart(path, savingPaths) {
  *
  * @param {VersionInfo} newest
  * @param {File} file
+ * @param {string} path The path of `newest` in the spelling of `file`.
  * @returns {Base}
  */
-export function classifyBase(newest, file) {
-  const { read, saved } = getBaseRecord(newest.path);
+export function classifyBase(newest, file, path) {
+  const { read, saved, savedPath = path } = getBaseRecord(newest.path);
+  // Two local files can share one name on the drive. A download has the drive's spelling.
+  const isDownload = Object.keys(read).length > 0 && path === newest.path;
+  if (path !== savedPath && (newest.content_id ?? "") in saved && !isDownload) {
+    return "unknown";
+  }
   const candidates = new Map(Object.entries(Object.keys(read).length > 0 ? read : saved));
   const timeMs = candidates.get(newest.content_id ?? "");
   if (timeMs === undefined) {

@@ -2,7 +2,7 @@
 
 /** @import { ChangeList, DeletionStart, VersionInfo } from "#schemas" */
 /** @import { Route } from "#scripts/routes.js" */
-import { buildUrl, callApi } from "#scripts/api.js";
+import { buildUrl, callApi, queryTree } from "#scripts/api.js";
 import { createElement, getElement, renderList, setText } from "#scripts/dom.js";
 import { formatCount, formatInputTime, formatTime } from "#scripts/format.js";
 import { describeChange, openHistory } from "#scripts/history.js";
@@ -33,18 +33,20 @@ export async function refreshChanges(route, signal) {
   setText("change-count", "Loading…");
   /** @type {VersionInfo[]} */
   const versions = [];
+  /** @type {Set<string>} */
+  const omissions = new Set();
   /** @param {string | null} [cursor] */
   const loadPages = async (cursor) => {
     const maxLength = versions.length + ROWS_PER_STEP;
     do {
-      const url = buildUrl("/v1/changes", path, { member, since: since.toISOString(), cursor });
-      /** @type {ChangeList} */
-      const page = await callApi("GET", url, { signal });
+      /** @type {ChangeList & {omission: string}} */
+      const page = await queryTree("/v1/changes", path, { member, since: since.toISOString(), cursor }, signal);
+      omissions.add(page.omission);
       versions.push(...page.versions);
       cursor = page.next_cursor;
     } while (cursor && versions.length < maxLength);
     renderList("change-rows", versions, renderChange);
-    const count = formatCount(versions.length, "change");
+    const count = [formatCount(versions.length, "change"), ...omissions].filter(Boolean).join(", ");
     setText("change-count", cursor ? `The newest ${count}. There are earlier ones.` : count);
     connectButton(getElement("more-changes"), () => loadPages(cursor)).hidden = !cursor;
   };

@@ -2,7 +2,7 @@
 
 /** @import { ConflictList } from "#schemas" */
 /** @import { Route } from "#scripts/routes.js" */
-import { buildUrl, callApi } from "#scripts/api.js";
+import { queryTree } from "#scripts/api.js";
 import { createElement, renderList, setText } from "#scripts/dom.js";
 import { downloadFile } from "#scripts/downloads.js";
 import { formatCount, formatTime } from "#scripts/format.js";
@@ -18,13 +18,20 @@ import { renderBreadcrumbs } from "#scripts/routes.js";
  */
 export async function refreshConflicts(route, signal) {
   renderBreadcrumbs("conflict-breadcrumbs", route);
-  /** @type {ConflictList} */
-  const reply = await callApi("GET", buildUrl("/v1/conflicts", route.path), { signal });
-  const { conflicts, truncated, omitted_volumes: omitted } = reply;
+  /** @type {ConflictList & {omission: string}} */
+  let reply;
+  try {
+    reply = await queryTree("/v1/conflicts", route.path, {}, signal);
+  } catch (error) {
+    if (!signal.aborted) {
+      setText("conflict-count", "The current conflicts are unknown.");
+    }
+    throw error;
+  }
+  const { conflicts, truncated, omission } = reply;
   renderList("conflict-rows", conflicts, renderConflict, (conflict) => conflict.path);
-  const count = formatCount(conflicts.length, "open conflict");
-  const omission = omitted ? `, without the unreachable ${omitted.join(", ")}` : "";
-  setText("conflict-count", truncated ? `The first ${count}. Choose a directory to see others.` : count + omission);
+  const count = [formatCount(conflicts.length, "open conflict"), omission].filter(Boolean).join(", ");
+  setText("conflict-count", truncated ? `The first ${count}. Choose a directory to see others.` : count);
 }
 
 /** @param {ConflictList["conflicts"][number]} conflict */

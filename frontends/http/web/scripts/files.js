@@ -13,7 +13,7 @@ import { Listing } from "#scripts/listings.js";
 import { connectButton, createButton } from "#scripts/messages.js";
 import { listOfflineBadges } from "#scripts/offline.js";
 import { createDirectory, restoreTree, undeleteEntries } from "#scripts/operations.js";
-import { getParent } from "#scripts/paths.js";
+import { getParent, isInTree } from "#scripts/paths.js";
 import { changeRoute, createLink, getRoute, renderBreadcrumbs } from "#scripts/routes.js";
 import { renderSelection, selectedFileIds } from "#scripts/selection.js";
 import { acceptsUploads } from "#scripts/sources.js";
@@ -58,6 +58,8 @@ export async function refreshFiles(route, signal, isPeriodic) {
       listing.entries = null;
       renderListing();
       setText("entry-count", "No directory is at this path.");
+    } else if (!signal.aborted) {
+      renderListing();
     }
     throw error;
   }
@@ -95,7 +97,8 @@ function renderListing() {
   getElement("creation-actions").hidden = !acceptsUploads();
   const isReady = findHome(status, route.path)?.available ?? status?.ready;
   const isBehind = isReady === false && !status?.problems.some(({ code }) => code === "no_space");
-  getElement("old-listing-notice").hidden = !entries || (!listing.mayBeOld && !isBehind);
+  const mayBeOld = listing.mayBeOld || isBehind;
+  getElement("old-listing-notice").hidden = !entries || !mayBeOld;
   getElement("restore-tree").hidden = !canWrite();
   entries?.sort(
     (left, right) =>
@@ -116,15 +119,25 @@ function renderListing() {
   const parts = [
     matches.length === entries?.length ? total : `${matches.length} of ${total}`,
     isTruncated && "and more that only a narrower search shows",
-    listing.omittedVolumes.length > 0 && `without the unreachable ${listing.omittedVolumes.join(", ")}`,
+    listing.omission,
     selectedCount > 0 && `${selectedCount} selected`,
   ];
   setText("entry-count", entries ? parts.filter(Boolean).join(", ") : "Loading…");
   const isEmpty = entries?.length === 0 && !route.search;
-  setText(
-    "listing-end",
-    isEmpty ? `This directory is empty.${acceptsUploads() ? " Drop files here to upload them." : ""}` : "",
-  );
+  const emptyText = mayBeOld
+    ? "The current entries of this directory are unknown."
+    : `This directory is empty.${acceptsUploads() ? " Drop files here to upload them." : ""}`;
+  setText("listing-end", isEmpty ? emptyText : "");
+}
+
+/** An empty listing is wrong once an upload into it is saved, whether or not the next one arrives. */
+function discardEmptyListing(/** @type {Event} */ event) {
+  const { route, entries } = listing;
+  const { detail: path } = /** @type {CustomEvent<string>} */ (event);
+  if (entries?.length === 0 && !route.search && !route.at && isInTree(path, route.path)) {
+    listing.entries = null;
+    renderListing();
+  }
 }
 
 /**
@@ -217,6 +230,7 @@ function initializeTable() {
 /** Connects the view's controls. */
 export function initializeFiles() {
   initializeTable();
+  window.addEventListener("upload-saved", discardEmptyListing);
   const [filter, showDeleted, time] = ["file-filter", "show-deleted", "past-time"].map((id) =>
     getElement(id, HTMLInputElement),
   );

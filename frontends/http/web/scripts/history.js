@@ -6,10 +6,10 @@ import { buildUrl, callApi, copyVersion, createWriteHeaders, findDeletion, hasCo
 import { locateDirectory } from "#scripts/directories.js";
 import { createBadge, createElement, getElement, renderList, setText } from "#scripts/dom.js";
 import { downloadVersion } from "#scripts/downloads.js";
-import { describeDeletion, describeError, formatSize, formatTime } from "#scripts/format.js";
+import { describeDeletion, formatSize, formatTime } from "#scripts/format.js";
 import { canWrite } from "#scripts/identity.js";
 import { askQuestion, connectButton, createButton, showMessage } from "#scripts/messages.js";
-import { restoreShapefile } from "#scripts/operations.js";
+import { describeRefusedRestore, listPartEtags, restoreShapefile } from "#scripts/operations.js";
 import { foldPath, getName, getParent, joinPath } from "#scripts/paths.js";
 import { requestRefresh } from "#scripts/routes.js";
 
@@ -17,10 +17,11 @@ const PAGE_LENGTH = 100;
 
 /**
  * What the dialog shows. `base` is the newest version at the user's last action. A later one is not replaced unseen.
+ * `partEtags` has the same purpose for the parts of a shapefile.
  *
- * @type {{path: string, versions: VersionInfo[], nextCursor?: string | null, base?: VersionInfo}}
+ * @type {{path: string, versions: VersionInfo[], nextCursor?: string | null, base?: VersionInfo, partEtags: string[]}}
  */
-let shown = { path: "", versions: [] };
+let shown = { path: "", versions: [], partEtags: [] };
 
 /**
  * @param {string} path
@@ -57,8 +58,9 @@ function renderHistory() {
  * @param {"local" | "latest"} consistency
  */
 export async function openHistory(path, consistency = "local") {
+  const partEtags = await listPartEtags(path, consistency);
   const { versions, next_cursor } = await loadPage(path, { consistency });
-  shown = { path, versions, nextCursor: next_cursor };
+  shown = { path, versions, nextCursor: next_cursor, partEtags };
   shown.base = findNewestVersion();
   renderHistory();
   getElement("history", HTMLDialogElement).showModal();
@@ -104,7 +106,7 @@ function renderVersion({ path, info, isCurrent }) {
     if (isCurrent) {
       actionCell.append(createBadge("good", "current"));
     } else if (canWrite()) {
-      actionCell.append(createButton("Restore", () => restoreVersion(path, info, shown.base)));
+      actionCell.append(createButton("Restore", () => restoreVersion(path, info, shown)));
     }
     actionCell.append(createButton("Download", () => downloadVersion(path, info, false)));
   }
@@ -143,16 +145,16 @@ async function confirmPath(path, base) {
 /**
  * @param {string} path
  * @param {VersionInfo} info
- * @param {VersionInfo | undefined} base
+ * @param {typeof shown} history
  */
-async function restoreVersion(path, info, base) {
+async function restoreVersion(path, info, { base, partEtags }) {
   if (!(await confirmPath(path, base))) {
     return;
   }
   try {
     const { version, file_id } = info;
     const baseEtag = base?.deleted ? undefined : base?.etag;
-    const parts = await restoreShapefile(path, { version, file_id }, baseEtag);
+    const parts = await restoreShapefile(path, { version, file_id }, partEtags);
     const saved = parts?.[0] ?? (await copyVersion(info, path, createWriteHeaders(baseEtag)));
     await openHistory(path);
     showMessage(
@@ -166,7 +168,7 @@ async function restoreVersion(path, info, base) {
     await openHistory(path, "latest");
     showMessage(
       "warning",
-      `Not restored: ${describeError(error)}. The list now shows it. Restore again to replace it.`,
+      `${describeRefusedRestore(path, error)} The history now has it. Restore again to replace it.`,
     );
   }
   requestRefresh();

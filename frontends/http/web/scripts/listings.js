@@ -3,13 +3,15 @@
 /** @import { DirectoryPage, LeaseState, SearchResult, TreeEntry } from "#schemas" */
 /** @import { Query } from "#scripts/api.js" */
 /** @import { Route } from "#scripts/routes.js" */
-import { buildUrl, callApi, hasCode, readWithOfflineFallback, sendRequest } from "#scripts/api.js";
+import { buildUrl, callApi, hasCode, queryTree, readWithOfflineFallback, sendRequest } from "#scripts/api.js";
 import { joinPath } from "#scripts/paths.js";
 
 /** Bounds the page's memory. A search reaches the entries of a larger directory. */
 const MAX_LOADED_ENTRIES = 200_000;
 /** Each lookup asks a quorum, so only this many leases are confirmed in one refresh. */
 const MAX_LEASE_LOOKUPS = 20;
+/** A peer that is paused keeps its connections open, and its last listing must not pass for a current one. */
+const PAGE_TIMEOUT_MS = 60_000;
 
 export class Listing {
   /**
@@ -19,12 +21,8 @@ export class Listing {
    */
   entries = null;
   isTruncated = false;
-  /**
-   * The volumes that a search has left out.
-   *
-   * @type {string[]}
-   */
-  omittedVolumes = [];
+  /** Names what a search has left out. */
+  omission = "";
   /** Whether the last load failed, or a page of it came from the peer's stored state without its servers. */
   mayBeOld = false;
   /**
@@ -73,13 +71,9 @@ export class Listing {
   async #loadAllPages(signal, onProgress) {
     const { path, search, at, deleted } = this.route;
     if (search) {
-      /** @type {SearchResult} */
-      const {
-        entries,
-        truncated,
-        omitted_volumes: omitted,
-      } = await callApi("GET", buildUrl("/v1/trees", path, { pattern: search, at, deleted }), { signal });
-      [this.entries, this.isTruncated, this.omittedVolumes] = [entries, truncated, omitted ?? []];
+      /** @type {SearchResult & {omission: string}} */
+      const reply = await queryTree("/v1/trees", path, { pattern: search, at, deleted }, signal);
+      [this.entries, this.isTruncated, this.omission] = [reply.entries, reply.truncated, reply.omission];
       return false;
     }
     /** @type {{page: DirectoryPage, etag: string}[]} */
@@ -117,7 +111,8 @@ export class Listing {
     const { path, at, deleted } = this.route;
     const cached = this.#pages.at(index);
     const url = buildUrl("/v1/dirs", path, { ...query, cursor, at, deleted });
-    const request = await sendRequest("GET", url, { signal, headers: cached && { "If-None-Match": cached.etag } });
+    const headers = cached && { "If-None-Match": cached.etag };
+    const request = await sendRequest("GET", url, { signal, headers, timeoutMs: PAGE_TIMEOUT_MS });
     return cached && request.status === 304
       ? { ...cached, page: { ...cached.page, next_cursor: request.getResponseHeader("Meshdrive-Next-Cursor") } }
       : { page: request.response, etag: request.getResponseHeader("Meshdrive-Entries-ETag") ?? "" };

@@ -262,16 +262,44 @@ export async function unlockEntries(entries) {
 }
 
 /**
+ * Returns the etag of each part of the shapefile of `path`. A part that cannot be read has none, so no restore replaces it.
+ *
+ * @param {string} path
+ * @param {"local" | "latest"} consistency
+ * @returns {Promise<string[]>}
+ */
+export async function listPartEtags(path, consistency) {
+  const stem = getShapefileStem(path);
+  /** @type {Promise<VersionInfo>[]} */
+  const lookups = (stem ? SHAPEFILE_EXTENSIONS : []).map((extension) =>
+    callApi("GET", buildUrl("/v1/info", `${stem}.${extension}`, { consistency })),
+  );
+  return (await Promise.allSettled(lookups)).flatMap((result) => ("value" in result ? [result.value.etag] : []));
+}
+
+/**
  * Restores the version of `path` that `query` selects, with the other parts of its shapefile.
  *
  * @param {string} path
  * @param {Record<string, string | number>} query
- * @param {string} [baseEtag]
+ * @param {string[]} baseEtags The result of `listPartEtags` from before the user's decision. No other version is replaced.
  * @returns {Promise<VersionInfo[] | null>} The saved versions, or null if there is no other part and nothing is saved.
  */
-export async function restoreShapefile(path, query, baseEtag) {
+export async function restoreShapefile(path, query, baseEtags) {
   const url = buildUrl("/web/shapefile-restores", path, query);
-  return getShapefileStem(path) ? callApi("POST", url, { headers: createWriteHeaders(baseEtag) }) : null;
+  const options = { headers: createWriteHeaders(), body: JSON.stringify(baseEtags) };
+  return getShapefileStem(path) ? callApi("POST", url, options) : null;
+}
+
+/**
+ * Describes the stale base that has refused a restore of `path`.
+ *
+ * @param {string} path
+ * @param {unknown} error
+ */
+export function describeRefusedRestore(path, error) {
+  const changedPath = (error instanceof ApiError && error.problem.current?.path) || path;
+  return `Not restored: ${foldPath(changedPath) === foldPath(path) ? "" : `${changedPath}: `}${describeError(error)}.`;
 }
 
 /**
@@ -362,11 +390,14 @@ export async function restoreMemberChanges(path, member, since) {
 export async function restoreTree(path, at) {
   const title = `Restore ${path || "the whole drive"} to ${formatTime(Date.parse(at) * 1e6)}?`;
   const note = getShapefileStem(path) ? "The other parts of a shapefile are restored too. " : "";
+  const baseEtags = await listPartEtags(path, "latest");
   const headers = await confirmRestore(path, { at }, { title, note });
   if (!headers) {
     return;
   }
-  const parts = await restoreShapefile(path, { at });
+  const parts = await restoreShapefile(path, { at }, baseEtags).catch((error) => {
+    throw hasCode(error, "stale_version") ? new Error(describeRefusedRestore(path, error)) : error;
+  });
   if (parts) {
     changeRoute({ at: "" });
     return showMessage("good", `Restored ${formatCount(parts.length, "part")} of the shapefile.`);

@@ -11,8 +11,9 @@ import {
   getNewestVersion,
   hasCode,
   isOutage,
+  isOutcomeUnknown,
 } from "#scripts/api.js";
-import { classifyBase, compareWithLastUpload, findStalePart, getBaseRecord, recordUpload } from "#scripts/bases.js";
+import { classifyBase, compareWithOlderContent, findStalePart, getBaseRecord, recordUpload } from "#scripts/bases.js";
 import { callInBatch } from "#scripts/batches.js";
 import { computeChecksum } from "#scripts/checksum.js";
 import { MissingDirectoryError } from "#scripts/directories.js";
@@ -33,7 +34,7 @@ const CANCELLATION_TIMEOUT_MS = 3000;
  */
 const savingPaths = new Set();
 
-/** @typedef {"queued" | "running" | "interrupted" | "undecided" | "failed" | "saved" | "cancelled"} UploadState */
+/** @typedef {"queued" | "running" | "interrupted" | "undecided" | "failed" | "saved" | "cancelled" | "unconfirmed"} UploadState */
 
 /**
  * Returns an unused path beside `path`, such as "plan (label).dwg".
@@ -90,6 +91,8 @@ export class Upload {
   actions = {};
   /** @type {(signal: AbortSignal) => Promise<void>} */
   #step = (signal) => this.#chooseBase(signal);
+  /** Whether the peer may have applied a save whose reply has not arrived. */
+  #mayBeSaved = false;
 
   /**
    * @param {TargetDirectory} directory
@@ -117,10 +120,19 @@ export class Upload {
     this.onChange();
   }
 
+  /** Ends the upload at the user's request. It counts as cancelled only if it has saved nothing. */
+  #stopUpload(text = "Cancelled") {
+    if (this.#mayBeSaved) {
+      this.#setState("unconfirmed", "Stopped, but it may have been saved. Check the file's history.");
+    } else {
+      this.#setState("cancelled", text);
+    }
+  }
+
   #enqueueStep(step = this.#step) {
     this.#step = step;
     this.sentBytes = 0;
-    this.#setState("queued", "Waiting", { Cancel: () => this.#setState("cancelled", "Cancelled") });
+    this.#setState("queued", "Waiting", { Cancel: () => this.#stopUpload() });
   }
 
   /** Runs the step that is queued. */
@@ -131,7 +143,7 @@ export class Upload {
       await this.#step(controller.signal);
     } catch (error) {
       if (controller.signal.aborted) {
-        this.#setState("cancelled", "Cancelled");
+        this.#stopUpload();
       } else {
         this.#handleFailure(error);
       }
@@ -141,8 +153,10 @@ export class Upload {
   /** @param {unknown} error */
   #handleFailure(error) {
     const text = describeError(error);
-    const cancelUpload = () => this.#setState("cancelled", `Cancelled: ${text}`);
+    const cancelUpload = () => this.#stopUpload(`Cancelled: ${text}`);
     if (hasCode(error, "stale_version", "precondition_required")) {
+      // The peer would have recognized the idempotency key of an earlier save.
+      this.#mayBeSaved = false;
       this.#enqueueStep((signal) => this.#chooseBase(signal));
     } else if (error instanceof MissingDirectoryError) {
       const createAgain = (/** @type {AbortSignal} */ signal) =>
@@ -167,12 +181,12 @@ export class Upload {
     const newest = await getNewestVersion(path, callInBatch);
     const deletion = newest || getBaseRecord(path).minVersion === 0 ? undefined : await findDeletion(path);
     const stalePart = newest?.kind === "file" ? await findStalePart(path, savingPaths) : undefined;
-    let base = stalePart ? "older" : newest?.kind === "file" ? classifyBase(newest, file) : "newest";
+    let base = stalePart ? "older" : newest?.kind === "file" ? classifyBase(newest, file, path) : "newest";
     if (newest?.kind === "file" && base === "newest") {
-      base = await compareWithLastUpload(newest, file, signal);
+      base = await compareWithOlderContent(newest, file, signal);
     }
     signal.throwIfAborted();
-    const skipUpload = () => this.#setState("cancelled", "Skipped");
+    const skipUpload = () => this.#stopUpload("Skipped");
     if (deletion) {
       const createAgain = () => this.#enqueueSave(file, path, null);
       return this.#setState("undecided", `${describeDeletion(deletion)}.`, {
@@ -268,6 +282,7 @@ export class Upload {
       try {
         saved = await callInBatch("PUT", buildUrl("/v1/files", path), options);
       } catch (error) {
+        this.#mayBeSaved ||= isOutcomeUnknown(error) || (signal.aborted && this.sentBytes >= Math.max(file.size, 1));
         if (!signal.aborted) {
           // A request reports an unreadable file as a network error.
           await readChecksum(file.slice(0, 1), signal);
@@ -279,14 +294,18 @@ export class Upload {
         }
         this.#setState("running", "Cancelling");
         const query = { min_version: (base?.version ?? 0) + 1, timeout_ms: CANCELLATION_TIMEOUT_MS };
-        saved = await callApi("GET", buildUrl("/v1/info", path, query));
+        saved = await callApi("GET", buildUrl("/v1/info", path, query)).catch((lookupError) => {
+          this.#mayBeSaved ||= isOutcomeUnknown(lookupError);
+          throw lookupError;
+        });
         if (!isOwnVersion(saved)) {
           throw error;
         }
       } finally {
         savingPaths.delete(foldPath(path));
       }
-      recordUpload(saved, file);
+      recordUpload(saved, file, path);
+      window.dispatchEvent(new CustomEvent("upload-saved", { detail: path }));
       const { path: directoryPath, chosenPath } = this.directory;
       const moveNote = directoryPath === chosenPath ? "" : `. ${chosenPath} was renamed to ${directoryPath}`;
       this.#setState("saved", `Saved as version ${saved.version}${note}${moveNote}`);

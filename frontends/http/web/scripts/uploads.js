@@ -28,6 +28,7 @@ const STATE_CLASSES = {
   running: "muted",
   interrupted: "muted",
   queued: "muted",
+  unconfirmed: "warning",
   cancelled: "muted",
   saved: "good",
 };
@@ -53,7 +54,7 @@ function listUploads(...states) {
 
 /** @param {Upload} upload */
 function isFinished({ state }) {
-  return state === "saved" || state === "cancelled";
+  return state === "saved" || state === "cancelled" || state === "unconfirmed";
 }
 
 function handleChange() {
@@ -87,6 +88,7 @@ function summarizeUploads() {
     saved: listUploads("saved").length,
     [undecidedCount === 1 ? "needs your decision" : "need your decision"]: undecidedCount,
     failed: listUploads("failed").length,
+    "perhaps saved": listUploads("unconfirmed").length,
     cancelled: listUploads("cancelled").length,
     "to go": listUploads("queued", "running", "interrupted").length,
   };

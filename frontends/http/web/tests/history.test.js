@@ -101,3 +101,45 @@ test("the restore of a part of a shapefile restores the other parts", async () =
   await waitForText("Restored version 1 as version 3");
   assert.equal(readLatest("maps/sites.shp"), "first");
 });
+
+/** Saves two versions of a shapefile in `directory`, and returns a time between them. */
+async function createShapefileVersions(directory) {
+  const saveParts = (content) => {
+    const paths = ["sites.shp", "sites.dbf"].map((name) => writeLocalFile(`${directory}/${name}`, content));
+    runAsColleague(["put", "--atomic", ...paths, `${directory}/`]);
+  };
+  saveParts("first");
+  const time = new Date().toISOString();
+  saveParts("second");
+  await openDirectory(directory);
+  return time;
+}
+
+test("the restore of a shapefile to a time keeps a save that was made during its question", async () => {
+  const at = await createShapefileVersions("asked");
+  await page.evaluate((at) => void (location.hash = `path=asked&at=${at}`), at);
+  await clickButton("Restore", findEntry("sites.shp"));
+  await waitForText("The other parts of a shapefile are restored too");
+  runAsColleague(["put", "--force", "-", "asked/sites.dbf"], "third");
+  await answerQuestion();
+  await waitForText(/Restored \d parts|Not restored/);
+  assert.deepEqual(["asked/sites.shp", "asked/sites.dbf"].map(readLatest), ["second", "third"]);
+  await clickButton("Restore", findEntry("sites.shp"));
+  await answerQuestion();
+  await waitForText("Restored 2 parts");
+  assert.deepEqual(["asked/sites.shp", "asked/sites.dbf"].map(readLatest), ["first", "first"]);
+});
+
+test("the restore of a version keeps another part that was saved while the history was open", async () => {
+  await createShapefileVersions("listed");
+  await clickButton("History", findEntry("sites.shp"));
+  await waitForText("current");
+  runAsColleague(["put", "--force", "-", "listed/sites.dbf"], "third");
+  await clickButton("Restore", page.locator("#versions tr").last());
+  await waitForText(/Restored version|Not restored/);
+  assert.equal(readLatest("listed/sites.dbf"), "third");
+  await waitForText("Not restored: listed/sites.dbf");
+  await clickButton("Restore", page.locator("#versions tr").last());
+  await waitForText("Restored version 1");
+  assert.equal(readLatest("listed/sites.dbf"), "first");
+});

@@ -58,7 +58,7 @@ test("an edit of the newest version is saved, and one of a stale version is a co
   assert.equal(readLatest("turns/plan (copy by ana).dwg"), "stale edit");
 
   await downloadRow(findEntry("plan.dwg"));
-  await chooseUpload("plan.dwg", "merged");
+  await chooseUpload("plan.dwg", "merged: edit 3 and ben's");
   await waitForText("Saved as version 5");
   assert.equal(listLatest("turns").length, 2);
 });
@@ -93,6 +93,60 @@ test("an edit of the last upload is a conflict, although the colleague's version
   await chooseUpload("plan.txt", "old\nben\nana\n");
   await waitForText("Saved as version 3");
   assert.deepEqual(listLatest("viewed"), ["other", "plan.txt"]);
+});
+
+for (const hasRecord of [true, false]) {
+  test(`a cancelled download is no read, ${hasRecord ? "with" : "without"} a record of the file`, async () => {
+    const directory = `unread-${hasRecord}`;
+    const [path, first] = [`${directory}/plan.txt`, "north 10\nsouth 20\neast 30\nwest 40\n"];
+    await openDirectory(directory);
+    if (hasRecord) {
+      await chooseUpload("plan.txt", first);
+      await waitForText("Saved as version 1");
+    } else {
+      runAsColleague(["put", "-", path], first);
+    }
+    const second = first.replace("10", "11").replace("40", "41");
+    runAsColleague(["put", "--force", "-", path], second);
+    await catchUp(directory);
+    const [download] = await Promise.all([
+      page.waitForEvent("download"),
+      clickButton("Download", findEntry("plan.txt")),
+    ]);
+    await download.cancel();
+    // It has one of the colleague's two changes by chance, so the comparison proves nothing.
+    await chooseUpload("plan.txt", `${first.replace("10", "11")}depth 5\n`);
+    await waitForText("Saved as version 3");
+    assert.deepEqual(listLatest(directory), ["plan (version 2 by ben).txt", "plan.txt"]);
+    assert.equal(readLatest(`${directory}/plan (version 2 by ben).txt`), second);
+  });
+}
+
+test("taking turns leaves no copy in a browser without a record, also after a rename", async () => {
+  runAsColleague(["put", "-", "first-turn/draft.txt"], "north 10\n");
+  runAsColleague(["append", "first-turn/draft.txt"], "south 20\n");
+  runAsColleague(["mv", "first-turn/draft.txt", "first-turn/plan.txt"]);
+  await openDirectory("first-turn");
+  const { content } = await downloadRow(findEntry("plan.txt"));
+  await chooseUpload("plan.txt", `${content}east 30\n`);
+  await waitForText("1 saved");
+  assert.deepEqual(listLatest("first-turn"), ["plan.txt"]);
+});
+
+test("an upload does not continue one whose name differs in case or Unicode form", async () => {
+  await openDirectory("spelling");
+  const pairs = [
+    ["Report.txt", "report.txt"],
+    ["m\u00e4tt.txt", "ma\u0308tt.txt"],
+  ];
+  for (const [index, [name, otherName]] of pairs.entries()) {
+    await chooseUpload(name, "first file");
+    await waitForText(`${index + 1} saved`);
+    await chooseUpload(otherName, "second file");
+    await waitForText(new RegExp(`${index + 2} saved|needs your decision`));
+    assert.equal(readLatest(`spelling/${name}`), "first file");
+    await clickButton("Skip");
+  }
 });
 
 test("every part of a shapefile is a conflict if one is stale", async () => {
