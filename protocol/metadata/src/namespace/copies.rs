@@ -104,10 +104,12 @@ impl PendingWrite<'_> {
         self.acknowledge_commit(&committed).await
     }
 
-    /// The name gets the spelling of `original`, unless that had another name.
+    /// The name gets the spelling of `original` if that is a version of the same file, or the request has that spelling.
     pub(crate) async fn build_copy(&self, state: &LogState, original: &FileVersion) -> DriveResult<NewVersion> {
         let name = self.check_file_base(state)?.map_or(&self.location.name, |existing| &existing.manifest.name);
-        let name = if fold_name(name) == fold_name(&original.manifest.name) { &original.manifest.name } else { name };
+        let is_restored = original.file_key == state.file_key && fold_name(name) == fold_name(&original.manifest.name);
+        let name =
+            if is_restored || self.location.name == original.manifest.name { &original.manifest.name } else { name };
         let (namespace, timeout) = (self.namespace, self.options.timeout);
         let copy = namespace.copy_version(original, state, name, timeout);
         let mut copy = namespace.run_on_past_content(original, timeout, copy).await?;
