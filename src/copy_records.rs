@@ -86,6 +86,24 @@ impl CopyRecords {
         self.write_value(hash_key("present", local_path), &get_time_ns())
     }
 
+    /// Returns when a `get -r` last excluded `local_path`.
+    pub fn get_exclusion_time(&self, local_path: &Path) -> Result<Option<i64>> {
+        self.read_value(hash_key("excluded", local_path))
+    }
+
+    pub fn record_exclusion(&self, local_path: &Path, time_ns: i64) -> Result<()> {
+        self.write_value(hash_key("excluded", local_path), &time_ns)
+    }
+
+    /// Returns the last [`Self::get_exclusion_time`], of it or a directory above it, at which `local_path` existed.
+    pub fn get_excluded_presence_time(&self, local_path: &Path) -> Result<Option<i64>> {
+        self.read_value(hash_key("present_while_excluded", local_path))
+    }
+
+    pub fn record_excluded_presence(&self, local_path: &Path, time_ns: i64) -> Result<()> {
+        self.write_value(hash_key("present_while_excluded", local_path), &time_ns)
+    }
+
     /// Returns the `file_id` of the version with `etag`, if that was the last one transferred between the two paths.
     pub fn get_file_id(&self, remote_path: &DrivePath, local_path: &Path, etag: Etag) -> Result<Option<FileId>> {
         // Earlier releases kept one for each local path.
@@ -132,6 +150,25 @@ impl CopyRecords {
     ) -> Result<()> {
         let key = self.build_move_key(source, destination);
         if is_unfinished { self.write_value(key, &true) } else { self.remove_value(key) }
+    }
+
+    /// Returns the content IDs that unfinished moves of the file `source_id` may have saved at `destination`.
+    pub fn list_moved_contents(&self, source_id: FileId, destination: &DrivePath) -> Result<Vec<Option<String>>> {
+        Ok(self.read_value(self.build_moved_file_key(source_id, destination))?.unwrap_or_default())
+    }
+
+    pub fn set_moved_contents(
+        &self,
+        source_id: FileId,
+        destination: &DrivePath,
+        content_ids: &[Option<String>],
+    ) -> Result<()> {
+        let key = self.build_moved_file_key(source_id, destination);
+        if content_ids.is_empty() { self.remove_value(key) } else { self.write_value(key, &content_ids) }
+    }
+
+    fn build_moved_file_key(&self, source_id: FileId, destination: &DrivePath) -> RecordKey {
+        hash_key(&format!("moved/{}/{source_id}/{}", self.history_id, destination.fold()), Path::new(""))
     }
 
     fn build_move_key(&self, source: &VersionInfo, destination: &DrivePath) -> RecordKey {

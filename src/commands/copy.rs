@@ -1,17 +1,19 @@
 //! `cp`, and the part of `mv` that crosses the boundary of a volume.
 
-use std::collections::HashSet;
+use std::cell::RefCell;
+use std::collections::{HashMap, HashSet};
 
 use anyhow::{Context, Result, bail};
 use clap::Args;
 use futures::{StreamExt, stream};
-use meshdrive_client::trees::{CopyOptions, CopyUnit, ListingError, TreeCopy};
-use meshdrive_core::interface::{DriveError, FileKind, VersionInfo};
+use meshdrive_client::trees::{CopyOptions, CopyUnit, ListingError, TreeCopy, TreeEntry};
+use meshdrive_core::interface::{DriveError, FileId, FileKind, VersionInfo};
 use meshdrive_core::path::DrivePath;
 use tokio::sync::Semaphore;
 
 use super::remove::forget_bases;
 use crate::arguments::parse_drive_path;
+use crate::copy_records::CopyRecords;
 use crate::failure::{Failures, create_usage_error};
 use crate::session::Session;
 use crate::transfer::batch::{BatchOptions, LARGE_FILE_BYTES, Outcome};
@@ -42,8 +44,14 @@ pub struct CopyArguments {
 pub async fn copy_paths(session: &Session, arguments: CopyArguments) -> Result<()> {
     let CopyArguments { sources, destination: text, recursive, force, batch } = arguments;
     let (destination, mut roots, mut destinations) = (parse_drive_path(&text)?, Vec::new(), HashSet::new());
+    let mut failures = Failures::new(session.format);
     for path in &sources {
-        let source = session.get_version(path, None).await.context(path.clone())?;
+        let Some(source) = failures.check_result(session.get_version(path, None).await.context(path.clone())) else {
+            if failures.is_drive_unusable() {
+                return failures.into_result();
+            }
+            continue;
+        };
         // The destination of a single directory names its copy, so that repeating the command updates that copy.
         let keeps_name = match source.kind {
             FileKind::Directory if !recursive => {
@@ -63,7 +71,10 @@ pub async fn copy_paths(session: &Session, arguments: CopyArguments) -> Result<(
         roots.push((source, destination));
     }
     let options = CopyOptions { replaces_files: force, ..create_copy_options(session) };
-    copy_trees(session, roots, options, &batch).await
+    if !roots.is_empty() {
+        failures.check_result(copy_trees(session, roots, options, &batch).await);
+    }
+    failures.into_result()
 }
 
 pub fn create_copy_options(session: &Session) -> CopyOptions {
@@ -76,6 +87,23 @@ fn convert_write_error(ListingError { path, error }: ListingError) -> anyhow::Er
     anyhow::Error::from(error).context(path)
 }
 
+/// Records what the move `copy` is about to save, and tells it what its earlier runs have. Returns each source's destination.
+fn record_move(records: &CopyRecords, copy: &mut TreeCopy) -> Result<HashMap<FileId, DrivePath>> {
+    let mut destinations = HashMap::new();
+    records.run_transaction(|| {
+        copy.identify_earlier_copies(|TreeEntry { entry: source, .. }, destination, existing| {
+            let mut content_ids = records.list_moved_contents(source.file_id, destination)?;
+            content_ids.retain(|id| existing.is_some_and(|existing| existing.content_id == *id));
+            content_ids.truncate(1);
+            let is_recorded = !content_ids.is_empty();
+            content_ids.push(source.content_id.clone());
+            destinations.insert(source.file_id, destination.clone());
+            records.set_moved_contents(source.file_id, destination, &content_ids).map(|()| is_recorded)
+        })
+    })?;
+    Ok(destinations)
+}
+
 /// Copies or moves each of `roots` to its path, with a progress bar and a summary.
 pub async fn copy_trees(
     session: &Session,
@@ -85,18 +113,24 @@ pub async fn copy_trees(
 ) -> Result<()> {
     let verb = if options.deletes_sources { "moved" } else { "copied" };
     let (bases, progress) = (session.open_base_versions().await?, create_progress_bar(session.format));
+    let records = if options.deletes_sources { Some(session.open_copy_records().await?) } else { None };
     let mut copy = TreeCopy::plan_copy(&session.drive, roots, options).await?;
+    let destinations = records.as_ref().map(|records| record_move(records, &mut copy)).transpose()?.unwrap_or_default();
+    let moved_ids = RefCell::new(Vec::new());
     let mut failures = Failures::new(session.format);
     for error in std::mem::take(&mut copy.listing_errors) {
         progress.suspend(|| failures.report_error(&convert_listing_error(error)));
     }
     progress.set_length(copy.units.iter().map(CopyUnit::count_bytes).sum());
-    copy.create_directories().await.map_err(convert_write_error)?;
+    for failure in copy.create_directories().await.map_err(convert_write_error)? {
+        progress.suspend(|| failures.report_error(&convert_write_error(failure)));
+    }
     let (retries, large_slots) = (CongestionRetries::new(session.timeout), Semaphore::new(MAX_CONCURRENT_LARGE_UNITS));
     let transfer_unit = async |unit: &CopyUnit| {
         let _slot = if unit.count_bytes() > LARGE_FILE_BYTES { Some(large_slots.acquire().await?) } else { None };
         let copied = retries.run_transfer(async || Ok(copy.copy_unit(unit).await?)).await?;
         let deletions = retries.run_transfer(async || Ok(copy.delete_sources(&copied).await?)).await?;
+        moved_ids.borrow_mut().extend(unit.iterate_sources().map(|source| source.entry.file_id));
         for deletion in deletions {
             forget_bases(session, &bases, &deletion.path, deletion.version - 1).await;
         }
@@ -111,6 +145,11 @@ pub async fn copy_trees(
         transfer_unit(unit).await.context(path.unwrap_or_default())
     });
     failures.check_result(batch.run_batch(operations, verb, session.format, &progress).await);
+    if let Some(records) = records {
+        let remove_record = |id: &FileId| records.set_moved_contents(*id, &destinations[id], &[]);
+        // A record that stays has no effect once its source is deleted.
+        records.run_transaction(|| moved_ids.borrow().iter().try_for_each(remove_record)).ok();
+    }
     if !failures.is_drive_unusable() {
         let has_remaining_files = failures.count > 0;
         for failure in copy.remove_directories().await {

@@ -10,15 +10,16 @@ use clap::Args;
 use futures::{StreamExt, TryStreamExt, stream};
 use meshdrive_client::trees::{KeptEntry, TreeListing, list_unreadable_volumes};
 use meshdrive_client::{read_at_least, stream_across_outages};
-use meshdrive_core::interface::{Administration, Consistency, Drive, DriveError, FileKind};
+use meshdrive_core::interface::{Administration, Consistency, Drive, DriveError, FileKind, ReadOptions};
 use meshdrive_core::path::DrivePath;
 use meshdrive_platform::{ShutdownSignals, Signal, escape_name, open_standard_output};
+use parking_lot::Mutex;
 
 use crate::arguments::{STANDARD_STREAM, VersionSelection, parse_drive_path};
 use crate::copy_records::TreeOrigin;
 use crate::failure::{Failures, SilentExit, create_usage_error};
 use crate::session::Session;
-use crate::terminal::format_size;
+use crate::terminal::{format_count, format_size};
 use crate::transfer::batch::{BatchOptions, Outcome};
 use crate::transfer::canonicalize_parent;
 use crate::transfer::coalescer::wait_for_batches;
@@ -93,16 +94,20 @@ async fn download_path(session: &Session, arguments: GetArguments) -> Result<()>
     let GetArguments { source: CatArguments { path, selection }, local, recursive, force, exclusions, batch } =
         arguments;
     let options = selection.to_read_options(session.timeout);
-    let downloader = Downloader::open(session, options, force).await?;
+    let mut downloader = Downloader::open(session, options, force).await?;
+    downloader.is_backup = path.is_root() && options.consistency == Consistency::Latest && options.at.is_none();
+    // The root directory has no versions, and its homes may be reachable without a quorum of the drive.
+    let root_options =
+        if downloader.is_backup { ReadOptions { consistency: Consistency::Local, ..options } } else { options };
     let get_info = |options| session.drive.get_info(&path, options);
     let min_version = if options.at.is_some() { 0 } else { downloader.bases.get_min_version(&path, None)? };
-    let root = read_at_least(min_version, options, get_info, |info| info.version).await;
+    let root = read_at_least(min_version, root_options, get_info, |info| info.version).await;
     let root = root.context(path.clone())?;
     let name = &path.iterate_names().next_back().map_or(".".to_owned(), escape_name);
     if root.kind == FileKind::Directory {
         let mut excluded = ExcludedPaths::default();
         excluded.add_tree(&exclusions, &path, local.as_deref().unwrap_or(name.as_ref()));
-        if path.is_root() && options.consistency == Consistency::Local {
+        if path.is_root() && (options.consistency == Consistency::Local || downloader.is_backup) {
             excluded.set_status(session.drive.get_status().await?);
         }
         let local_root = match local {
@@ -116,6 +121,7 @@ async fn download_path(session: &Session, arguments: GetArguments) -> Result<()>
                 canonicalize_parent(&local)?
             }
         };
+        excluded.add_unit_parts(session, &path, &local_root).await;
         let attributes = DirectoryAttributes { mode: root.mode, modified_ns: root.modified_ns };
         return download_tree(&downloader, &batch, &path, attributes, &local_root, &excluded).await;
     }
@@ -130,6 +136,28 @@ async fn download_path(session: &Session, arguments: GetArguments) -> Result<()>
     Ok(session.format.print_result(&info, text)?)
 }
 
+/// Fails if the drive has a volume whose name this peer does not show, unless the user has excluded it by that name.
+async fn check_hidden_volumes(session: &Session, excluded: &ExcludedPaths) -> Result<()> {
+    let status = session.drive.get_status().await?;
+    let (options, mut hidden_count) =
+        (ReadOptions { timeout: session.timeout, ..ReadOptions::default() }, status.hidden_volume_count);
+    for path in excluded.list_top_paths() {
+        if hidden_count > 0
+            && !status.volumes.iter().any(|volume| volume.path.fold() == path.fold())
+            && matches!(session.drive.get_info(path, options).await, Err(DriveError::Forbidden(_)))
+        {
+            hidden_count -= 1;
+        }
+    }
+    if hidden_count > 0 {
+        bail!(DriveError::Forbidden(format!(
+            "the copy lacks {} to which this peer has no access. Ask an admin to grant each, or add its name with --exclude",
+            format_count(hidden_count, "closed volume")
+        )));
+    }
+    Ok(())
+}
+
 async fn download_tree(
     downloader: &Downloader<'_>,
     batch: &BatchOptions,
@@ -141,7 +169,13 @@ async fn download_tree(
     let root_depth = root.iterate_names().count();
     let directories = LocalDirectories::new(&downloader.records);
     directories.prepare_directory(root, local_root, root_attributes)?;
-    let is_excluded = |path: &DrivePath| excluded.contains_path(path);
+    // They have the drive's spelling, as their local copies do.
+    let skipped_paths = Mutex::new(HashSet::new());
+    let is_excluded = |path: &DrivePath| {
+        let is_excluded = excluded.contains_path(path);
+        skipped_paths.lock().extend(is_excluded.then(|| path.clone()));
+        is_excluded
+    };
     let mut listing = TreeListing::list_once(&downloader.session.drive, root, downloader.options, &is_excluded).await;
     let root_errors = listing.fall_back_to_directories(excluded.list_isolated_homes()).await;
     let get_local_path =
@@ -150,7 +184,7 @@ async fn download_tree(
     let files = listing.entries.iter().filter(|listed| listed.entry.kind == FileKind::File);
     let untouched_copies =
         downloader.list_untouched_copies(files.clone().map(|listed| (listed, get_local_path(&listed.path))))?;
-    if untouched_copies.len() < files.count() {
+    if untouched_copies.len() < files.count() || downloader.is_backup {
         listing.complete_file_sets().await;
     }
     let is_untouched =
@@ -162,7 +196,7 @@ async fn download_tree(
     let (mut items, mut errors) = (Vec::new(), Vec::from_iter(listing_errors));
     // The listing of a home that is cut off succeeds with what had left it, which is no current backup.
     for TreeEntry { path, .. } in &listing.entries {
-        if path.iterate_names().count() == 1 && excluded.is_cut_off(path) {
+        if path.iterate_names().count() == 1 && excluded.is_cut_off(path) && !downloader.is_backup {
             let detail = "its servers are unreachable, so its copy may be out of date";
             errors.push(anyhow::Error::from(DriveError::Unavailable(detail.to_owned())).context(path.clone()));
         }
@@ -173,6 +207,9 @@ async fn download_tree(
             let error = DriveError::Forbidden(format!("{reason}, or add --exclude"));
             errors.push(anyhow::Error::from(error).context(path));
         }
+    }
+    if downloader.is_backup {
+        errors.extend(check_hidden_volumes(downloader.session, excluded).await.err());
     }
     for listed in listing.entries {
         let (TreeEntry { path, entry }, local_path) = (&listed, get_local_path(&listed.path));
@@ -196,6 +233,9 @@ async fn download_tree(
     let Downloader { bases, records, options, .. } = downloader;
     let origin =
         TreeOrigin::start_download(bases, records, records.hash_source(root), local_root, options.at.is_some())?;
+    for path in std::mem::take(&mut *skipped_paths.lock()) {
+        TreeOrigin::record_exclusion(bases, records, &get_local_path(&path))?;
+    }
     let retries = CongestionRetries::new(downloader.session.timeout);
     let mut units = group_units(items);
     // The files of a home that is cut off wait for their timeouts, and many failures end the batch.

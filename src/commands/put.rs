@@ -87,8 +87,18 @@ pub async fn put_files(session: &Session, arguments: PutArguments) -> Result<()>
         (Arc::new(session.open_base_versions().await?), Arc::new(session.open_copy_records().await?));
     let recorder = SaveRecorder::start(bases.clone(), records.clone());
     let (secrets, progress) = (Secrets::load(&session.location), create_progress_bar(session.format));
-    let uploader =
-        Uploader { session, bases, records, recorder, secrets, policy, progress, lost_files: Default::default() };
+    let restores_modes = arguments.recursive && arguments.force;
+    let uploader = Uploader {
+        session,
+        bases,
+        records,
+        recorder,
+        secrets,
+        policy,
+        restores_modes,
+        progress,
+        lost_files: Default::default(),
+    };
     let versions = if arguments.atomic {
         uploader
             .upload_file_set(&collect_file_set(session, LocalTree::new(roots, &uploader.secrets, &excluded))?)
@@ -119,6 +129,9 @@ async fn list_excluded_paths(
     let min_depth = roots.iter().flatten().map(|root| root.remote_path.iterate_names().count()).min();
     if arguments.recursive && (min_depth == Some(0) || min_depth == Some(1) && roots.len() > 1) {
         excluded.set_status(session.drive.get_status().await?);
+    }
+    for UploadItem { local_path, remote_path, .. } in roots.iter().flatten() {
+        excluded.add_unit_parts(session, remote_path, local_path).await;
     }
     Ok(excluded)
 }

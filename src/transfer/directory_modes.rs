@@ -20,21 +20,24 @@ use crate::session::Session;
 const OWNER_ACCESS: u32 = 0o700;
 
 /// Creates `item` on the drive, and saves each attribute that the local directory did not have at the last transfer.
+/// If it `restores_mode`, an unchanged mode is saved as the drive had it then.
 pub async fn upload_directory(
     session: &Session,
     records: &CopyRecords,
     UploadItem { local_path, remote_path, .. }: &UploadItem,
     DirectoryAttributes { mode, modified_ns }: DirectoryAttributes,
     existing: Option<VersionInfo>,
+    restores_mode: bool,
 ) -> Result<()> {
-    let is_new_mode =
-        HAS_MODES && records.get_record(remote_path, local_path)?.modes.is_none_or(|modes| modes.local != mode);
+    let unchanged_modes = records.get_record(remote_path, local_path)?.modes.filter(|modes| modes.local == mode);
+    let is_new_mode = HAS_MODES && (unchanged_modes.is_none() || restores_mode);
+    let remote_mode = unchanged_modes.filter(|_| restores_mode).map_or(mode, |modes| modes.remote);
     let is_new_time = records.get_directory_time(remote_path, local_path)? != Some(modified_ns);
     if remote_path.is_root() {
         return Ok(());
     }
     let attributes = Attributes {
-        mode: (is_new_mode || existing.is_none()).then_some(mode),
+        mode: (is_new_mode || existing.is_none()).then_some(remote_mode),
         modified_ns: (is_new_time || existing.is_none()).then_some(modified_ns),
         ..Attributes::default()
     };
@@ -52,7 +55,7 @@ pub async fn upload_directory(
         retry_write(options, |options| session.drive.set_attributes(remote_path, options)).await?;
     }
     if attributes.mode.is_some() {
-        records.set_modes(remote_path, local_path, Modes { local: mode, remote: mode })?;
+        records.set_modes(remote_path, local_path, Modes { local: mode, remote: remote_mode })?;
     }
     attributes.modified_ns.map_or(Ok(()), |time| records.set_directory_time(remote_path, local_path, time))
 }

@@ -55,11 +55,22 @@ pub struct Downloader<'a> {
     pub options: ReadOptions,
     /// Whether to overwrite a local copy with unsaved edits, instead of renaming it.
     discard_edits: bool,
+    /// Whether each existing copy is read, and fails unless it has the drive's content.
+    pub is_backup: bool,
     pub progress: ProgressBar,
     /// Ends when the peer is ready, or counts as cut off. All files share that one wait.
     restart_wait: OnceCell<()>,
     bulk_fetcher: BulkFetcher,
     installer: Installer,
+}
+
+/// A fetched version that has yet to take its name, with the reason for which a displaced copy would be kept.
+struct Download(Installation, &'static str);
+
+/// What `get -r` does with one file.
+enum FileStep {
+    Keep(Outcome),
+    Install(Box<Download>),
 }
 
 impl<'a> Downloader<'a> {
@@ -73,6 +84,7 @@ impl<'a> Downloader<'a> {
             records,
             options,
             discard_edits,
+            is_backup: false,
             progress: create_progress_bar(session.format),
             restart_wait: OnceCell::new(),
             bulk_fetcher: BulkFetcher::start(Arc::new(session.drive.clone()), options.timeout),
@@ -89,7 +101,7 @@ impl<'a> Downloader<'a> {
         } else {
             self.follow_own_links(remote_path, local_path)?
         };
-        self.download_file(&reader, remote_path, local_path, &target_path).await
+        self.install_download(self.download_file(&reader, remote_path, local_path, &target_path).await?).await
     }
 
     async fn open_file(&self, remote_path: &DrivePath, local_path: &Path) -> Result<Arc<dyn FileReader>> {
@@ -111,31 +123,31 @@ impl<'a> Downloader<'a> {
         bail!("{} is a chain of more than {MAX_LINK_COUNT} symbolic links", local_path.display())
     }
 
-    /// Writes the file at `target_path`, and records it as the copy at `local_path`.
+    /// Fetches the file for `target_path`, as the copy at `local_path`.
     async fn download_file(
         &self,
         reader: &Arc<dyn FileReader>,
         remote_path: &DrivePath,
         local_path: &Path,
         target_path: &Path,
-    ) -> Result<VersionInfo> {
+    ) -> Result<Download> {
         let info = reader.get_info();
         let _slot = acquire_transfer_slot(info.size).await;
         let directory = target_path.parent().context("the destination is not a file name")?;
         let fetcher = Fetcher { timeout: self.options.timeout, progress: self.progress.clone() };
         let fetched = fetcher.fetch_into(reader, directory, target_path).await?;
-        self.install_download(info.clone(), fetched, remote_path, [local_path, target_path], false).await
+        self.plan_installation(info.clone(), fetched, remote_path, [local_path, target_path], false).await
     }
 
-    /// Gives `fetched` the name `target_path`, and records it as the copy at `local_path`.
-    async fn install_download(
+    /// Makes all requests that are needed to give `fetched` the name `target_path`, as the copy at `local_path`.
+    async fn plan_installation(
         &self,
         info: VersionInfo,
         fetched: FetchedFile,
         remote_path: &DrivePath,
         [local_path, target_path]: [&Path; 2],
         sets_min_version: bool,
-    ) -> Result<VersionInfo> {
+    ) -> Result<Download> {
         let content_hash = fetched.content_hash;
         let base = self.bases.get_base(remote_path, local_path)?;
         let old_origin = self.records.get_origin(local_path)?;
@@ -158,19 +170,24 @@ impl<'a> Downloader<'a> {
             self.find_obsolete_sidecars(remote_path, &fetched.path, target_path).await?;
         self.remove_outdated_indexes(remote_path, target_path, content_hash).await?;
         let installation = Installation {
-            info: info.clone(),
+            info,
             fetched,
             remote_path: remote_path.clone(),
             local_path: local_path.to_owned(),
             target_path: target_path.to_owned(),
             old_base: base,
             old_origin,
-            saved_status: local_status.filter(|_| is_saved && !has_unsaved_commits),
+            saved_copy: local_status.zip(local_hash).filter(|_| is_saved && !has_unsaved_commits),
             obsolete_sidecars,
             has_unsaved_commits,
             discards_edits: self.discard_edits,
             sets_min_version,
         };
+        Ok(Download(installation, reason))
+    }
+
+    async fn install_download(&self, Download(installation, reason): Download) -> Result<VersionInfo> {
+        let (info, target_path) = (installation.info.clone(), &installation.target_path.clone());
         let Installed { backup_path, result } = self.installer.install_file(installation).await?;
         backup_path.iter().for_each(|backup_path| self.print_backup_notice(target_path, backup_path, reason));
         result.map(|()| info)
@@ -264,7 +281,12 @@ impl<'a> Downloader<'a> {
 
     /// Fetches the `listed` version of a file of a tree, unless the copy came from that version. `change` is what
     /// has happened to it since.
-    async fn download_if_changed(&self, listed: &TreeEntry, local_path: &Path, change: LocalChange) -> Result<Outcome> {
+    async fn download_if_changed(
+        &self,
+        listed: &TreeEntry,
+        local_path: &Path,
+        change: LocalChange,
+    ) -> Result<FileStep> {
         let TreeEntry { path: remote_path, entry } = listed;
         let is_current = match self.bases.get_base(remote_path, local_path)? {
             Some(base) if Some(&base.etag) != entry.etag.as_ref() => false,
@@ -275,7 +297,11 @@ impl<'a> Downloader<'a> {
             None => false,
         };
         if is_current {
-            return Ok(if change == LocalChange::Edited { Outcome::Edited } else { Outcome::Unchanged });
+            return if change == LocalChange::Edited {
+                self.keep_edit(local_path)
+            } else {
+                Ok(FileStep::Keep(Outcome::Unchanged))
+            };
         }
         let is_edit_kept = async |info: &VersionInfo| {
             anyhow::Ok(
@@ -286,16 +312,28 @@ impl<'a> Downloader<'a> {
             && let Some((info, fetched)) = self.fetch_small_file(listed, local_path).await?
         {
             if is_edit_kept(&info).await? {
-                return Ok(Outcome::Edited);
+                return self.keep_edit(local_path);
             }
-            let info = self.install_download(info, fetched, remote_path, [local_path; 2], true).await?;
-            return Ok(Outcome::Changed(Box::new(info)));
+            return Ok(FileStep::Install(
+                self.plan_installation(info, fetched, remote_path, [local_path; 2], true).await?.into(),
+            ));
         }
         let reader = self.open_listed_version(listed, local_path).await?;
         if is_edit_kept(reader.get_info()).await? {
-            return Ok(Outcome::Edited);
+            return self.keep_edit(local_path);
         }
-        Ok(Outcome::Changed(Box::new(self.download_file(&reader, remote_path, local_path, local_path).await?)))
+        Ok(FileStep::Install(self.download_file(&reader, remote_path, local_path, local_path).await?.into()))
+    }
+
+    fn keep_edit(&self, local_path: &Path) -> Result<FileStep> {
+        if self.is_backup {
+            let detail = format!(
+                "{} is damaged or edited, and is not replaced: add --force to fetch it again",
+                local_path.display()
+            );
+            bail!(DriveError::PathConflict(detail));
+        }
+        Ok(FileStep::Keep(Outcome::Edited))
     }
 
     /// Returns whether `local_path` holds a copy of another file, or an older one than its base describes.

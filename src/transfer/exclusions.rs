@@ -1,14 +1,21 @@
 //! The paths that `--exclude` leaves out of a tree, for `put`, `get` and `sync`.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::DirEntry;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
 use clap::Args;
-use meshdrive_core::interface::{DriveError, NOT_SAVED, Status, find_volume};
-use meshdrive_core::path::DrivePath;
+use meshdrive_client::is_outage;
+use meshdrive_client::shapefile::{MAIN_PART, PartName, RECORD_PART_COUNT};
+use meshdrive_client::trees::{is_stored_database, list_part_paths};
+use meshdrive_core::interface::{Drive, DriveError, NOT_SAVED, ReadOptions, Status, find_volume};
+use meshdrive_core::path::{DrivePath, fold_name};
+use meshdrive_platform::unescape_name;
 
+use super::sidecars::is_database;
 use crate::arguments::parse_drive_path;
+use crate::session::Session;
 
 #[derive(Args)]
 pub struct ExclusionOptions {
@@ -35,6 +42,16 @@ pub fn list_excluded_keys(exclusions: &[DrivePath], local_paths: &[PathBuf]) -> 
     keys.into_iter().collect()
 }
 
+/// Returns the existing entry below `root` to which `names` lead, without regard to letter case.
+fn find_local_path<'a>(root: &Path, mut names: impl Iterator<Item = &'a str>) -> Option<PathBuf> {
+    names.try_fold(root.to_owned(), |directory, name| {
+        let is_named = |entry: &DirEntry| {
+            unescape_name(&entry.file_name()).is_some_and(|other| fold_name(&other) == fold_name(name))
+        };
+        Some(directory.read_dir().ok()?.flatten().find(is_named)?.path())
+    })
+}
+
 /// Paths on the drive that a transfer neither reads nor changes, with all that is below them.
 #[derive(Default)]
 pub struct ExcludedPaths {
@@ -50,6 +67,32 @@ impl ExcludedPaths {
         let keys = list_excluded_keys(&options.exclude, &local_paths);
         let join_key = |key: &String| key.split('/').try_fold(remote_root.clone(), |path, name| path.join(name)).ok();
         self.paths.extend(keys.iter().filter_map(join_key));
+    }
+
+    /// Also excludes the other parts of each excluded shapefile or database at or below `remote_root`, so that no transfer
+    /// changes some of them. `local_root` is the copy of that directory.
+    pub async fn add_unit_parts(&mut self, session: &Session, remote_root: &DrivePath, local_root: &Path) {
+        let (drive, options) = (&session.drive, ReadOptions { timeout: session.timeout, ..ReadOptions::default() });
+        for path in self.paths.clone().into_iter().filter(|path| path.starts_with(remote_root)) {
+            let part = PartName::parse(&path).filter(|part| part.index < RECORD_PART_COUNT);
+            let main_path = part.as_ref().map_or(path, |part| part.create_path(MAIN_PART));
+            let local_path =
+                find_local_path(local_root, main_path.iterate_names().skip(remote_root.iterate_names().count()));
+            let is_unit = match (local_path, part) {
+                (Some(local_path), _) if local_path.is_dir() => false,
+                (Some(_), Some(_)) => true,
+                (Some(local_path), None) if is_database(&local_path) => true,
+                // During an outage it may be one.
+                (_, Some(_)) => !matches!(drive.get_info(&main_path, options).await, Err(DriveError::NotFound { .. })),
+                (_, None) if self.is_cut_off(&main_path) => false,
+                (_, None) => {
+                    is_stored_database(drive, &main_path, options).await.unwrap_or_else(|error| is_outage(&error))
+                }
+            };
+            if is_unit {
+                self.paths.extend(list_part_paths(&main_path).into_iter().chain([main_path]));
+            }
+        }
     }
 
     /// Makes [`Self::is_cut_off`] hold for what `status` shows as cut off from this peer.
@@ -79,6 +122,12 @@ impl ExcludedPaths {
 
     pub fn contains_path(&self, path: &DrivePath) -> bool {
         self.paths.iter().any(|excluded_path| path.starts_with(excluded_path))
+    }
+
+    /// Returns the excluded entries of the drive's root directory, each once.
+    pub fn list_top_paths(&self) -> Vec<&DrivePath> {
+        let paths = self.paths.iter().filter(|path| path.iterate_names().count() == 1);
+        BTreeMap::from_iter(paths.map(|path| (path.fold(), path))).into_values().collect()
     }
 
     /// Returns whether an excluded path is below `directory`.

@@ -41,11 +41,27 @@ impl TreeOrigin {
         let now_ns = get_time_ns();
         let restarted_ns = match records.get_tree_origin(directory)?.filter(is_continued) {
             Some(origin) => origin.restarted_ns,
-            None => record_present_copies(bases, records, directory).map(|()| now_ns)?,
+            None => visit_present_copies(bases, directory, |path| records.record_presence(path)).map(|()| now_ns)?,
         };
         let origin =
             Self { source_hash, directory_created_ns: read_created_ns(directory), restarted_ns, finished_ns: now_ns };
         records.set_tree_origin(directory, &origin).map(|()| origin)
+    }
+
+    /// Records that a `get -r` leaves out `local_path`. The tree has lacked the files that are missing there now.
+    pub fn record_exclusion(bases: &BaseVersionStore, records: &CopyRecords, local_path: &Path) -> Result<()> {
+        let (now_ns, mut present_paths) = (get_time_ns(), vec![]);
+        match local_path.symlink_metadata() {
+            Ok(metadata) if metadata.is_dir() => visit_present_copies(bases, local_path, |path| {
+                present_paths.push(path.to_owned());
+                Ok(())
+            })?,
+            result => present_paths.extend(result.ok().map(|_| local_path.to_owned())),
+        }
+        records.run_transaction(|| {
+            present_paths.iter().try_for_each(|path| records.record_excluded_presence(path, now_ns))?;
+            records.record_exclusion(local_path, now_ns)
+        })
     }
 
     pub fn finish_download(self, records: &CopyRecords, directory: &Path) -> Result<()> {
@@ -62,6 +78,12 @@ impl TreeOrigin {
         local_roots: &[PathBuf],
     ) -> Result<bool> {
         let present_ns = records.get_presence_time(local_path)?.unwrap_or_default();
+        let last_seen_ns = records.get_excluded_presence_time(local_path)?.unwrap_or_default().max(present_ns);
+        for path in local_path.ancestors() {
+            if records.get_exclusion_time(path)? > Some(last_seen_ns) {
+                return Ok(true);
+            }
+        }
         let mut remote_directory = Some(remote_path.clone());
         for directory in local_path.ancestors().skip(1) {
             remote_directory = remote_directory.and_then(|path| Some(path.split_last()?.0));
@@ -77,7 +99,12 @@ impl TreeOrigin {
     }
 }
 
-fn record_present_copies(bases: &BaseVersionStore, records: &CopyRecords, root: &Path) -> Result<()> {
+/// Calls `visit` for each file below `root` that has a base.
+fn visit_present_copies(
+    bases: &BaseVersionStore,
+    root: &Path,
+    mut visit: impl FnMut(&Path) -> Result<()>,
+) -> Result<()> {
     let (mut directories, mount_points) = (vec![root.to_owned()], list_drive_mount_points());
     while let Some(directory) = directories.pop() {
         for entry in fs::read_dir(directory).into_iter().flatten().flatten() {
@@ -85,7 +112,7 @@ fn record_present_copies(bases: &BaseVersionStore, records: &CopyRecords, root: 
             if entry.file_type().is_ok_and(|file_type| file_type.is_dir()) {
                 directories.extend(Some(path).filter(|path| !mount_points.contains(path)));
             } else if bases.has_base(&path)? {
-                records.record_presence(&path)?;
+                visit(&path)?;
             }
         }
     }

@@ -57,6 +57,8 @@ pub struct Uploader<'a> {
     pub recorder: SaveRecorder,
     pub secrets: Secrets,
     pub policy: BasePolicy,
+    /// Whether a file whose local mode is unchanged gets the mode that it had on the drive at its last transfer.
+    pub restores_modes: bool,
     pub progress: ProgressBar,
     pub lost_files: LostFiles,
 }
@@ -374,9 +376,11 @@ impl Uploader<'_> {
             }
         };
         // The local mode may be the drive's without the umask, which is no change to save.
-        let is_mode_kept =
-            base_etag.is_some() && modes.is_some_and(|modes| Some(modes.local) == content.attributes.mode);
-        let mode = content.attributes.mode.filter(|_| !is_mode_kept);
+        let mode = match modes.filter(|modes| Some(modes.local) == content.attributes.mode) {
+            Some(modes) if self.restores_modes => Some(modes.remote),
+            Some(_) if base_etag.is_some() => None,
+            _ => content.attributes.mode,
+        };
         let attributes = Attributes { mode, base: Some(base_kind), ..content.attributes.clone() };
         let base = base.filter(|base| Some(&base.etag) == base_etag.as_ref());
         let options = WriteOptions { attributes, ..self.session.create_write_options(remote_path, base_etag) };

@@ -1,5 +1,6 @@
 //! Runs the `meshdrive` command as a user would, against real peer processes.
 
+mod backups;
 mod base_versions;
 mod browsing;
 mod cluster_up;
@@ -36,6 +37,7 @@ mod sync_passes;
 mod sync_processes;
 mod sync_safeguards;
 mod tree_copies;
+mod tree_units;
 mod trees;
 mod user;
 mod volume_access;

@@ -22,7 +22,7 @@ async fn cp_copies_files_and_trees_and_replaces_nothing_without_force() -> Resul
 
     ana.run_script("echo edit > copy/plan; echo old > copy/map/roads.prj; meshdrive put -r copy copy").await?;
     let refusal = ben.run_failing_script("meshdrive cp -r job copy", 3).await?;
-    assert_contains(&refusal, &["copy/plan exists with other content", "copy/map/roads.shp exists"]);
+    assert_contains(&refusal, &["copy/plan exists with other content", "copy/map/roads.prj exists"]);
     ben.run_script("meshdrive cp -r --force job copy; meshdrive cp job/plan job/blank several").await?;
     assert_eq!(ben.run_script("meshdrive cat copy/plan; meshdrive ls copy/map").await?, "plan\nroads.dbf\nroads.shp\n");
     assert_eq!(ben.run_script("meshdrive ls several").await?, "blank\nplan\n");

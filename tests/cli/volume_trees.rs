@@ -45,11 +45,13 @@ async fn mv_into_a_home_keeps_a_leased_unit_whole_and_the_same_command_continues
     ana.run_script("meshdrive get -r --consistency latest camp/north copy; diff -r north copy").await?;
     assert_eq!(ana.run_script("meshdrive ls --consistency latest jobs").await?, "");
 
-    // An earlier run has copied the file, which was changed before its deletion.
+    // A copy that no move has saved is replaced only with `--force`.
     ana.run_script("meshdrive cp -r camp/north jobs/north; echo edit | meshdrive put --force - camp/north/plan")
         .await?;
     assert_contains(&ana.run_failing_script("meshdrive mv camp/north jobs", 3).await?, &["jobs/north exists"]);
-    ana.run_script("meshdrive mv -T camp/north jobs/north; meshdrive mv jobs/north/plan camp").await?;
+    let refusal = ana.run_failing_script("meshdrive mv -T camp/north jobs/north", 3).await?;
+    assert_contains(&refusal, &["jobs/north/plan exists with other content"]);
+    ana.run_script("meshdrive mv -T --force camp/north jobs/north; meshdrive mv jobs/north/plan camp").await?;
     assert_eq!(
         ana.run_script("meshdrive ls --consistency latest camp; meshdrive cat camp/plan").await?,
         "plan\nedit\n"

@@ -114,6 +114,8 @@ impl Node {
         }
         let mut ids = roster.iterate_volumes().map(|volume| volume.id);
         volumes.retain(|_| ids.next().is_some_and(|id| roster.may_see_volume(self.directory.peer_id, id)));
+        let is_guest = roster.get_peer(self.directory.peer_id).is_some_and(|peer| roster.is_guest(peer.member));
+        let hidden_volume_count = if is_guest { 0 } else { (roster.iterate_volumes().count() - volumes.len()) as u64 };
         problems.extend(check_homes(&volumes));
         problems.extend(self.check_recovery());
         problems.extend(undone_saves);
@@ -150,6 +152,7 @@ impl Node {
             stored_bytes: usage.retained_bytes + usage.cached_bytes,
             sites: self.describe_sites(&roster, totals.flatten().as_ref()),
             volumes,
+            hidden_volume_count,
             problems,
             mass_changes: mass_changes.unwrap_or_default(),
         }

@@ -158,7 +158,9 @@ impl TreeUpload<'_> {
                 (Some(_), true) => Ok(()),
                 (None, false) if is_implied => Ok(()),
                 (existing, false) => {
-                    upload_directory(session, records, &item, attributes, existing).await.context(item.remote_path)
+                    upload_directory(session, records, &item, attributes, existing, self.uploader.restores_modes)
+                        .await
+                        .context(item.remote_path)
                 }
             }
         });

@@ -10,7 +10,7 @@ use anyhow::{Context, Result};
 use meshdrive_core::interface::VersionInfo;
 use meshdrive_core::path::DrivePath;
 use meshdrive_platform::{
-    FileStatus, get_mode, get_path_status, remove_file, rename_file, rename_no_replace, replace_file,
+    FileStatus, LocalKind, get_mode, get_path_status, remove_file, rename_file, rename_no_replace, replace_file,
 };
 
 use super::find_backup_path;
@@ -20,6 +20,7 @@ use crate::copy_records::{CopyRecords, Modes};
 use crate::transfer::coalescer::{BatchLimits, Coalescer, copy_error, run_blocking};
 use crate::transfer::directory_syncs::SyncedDirectories;
 use crate::transfer::fetch::FetchedFile;
+use crate::transfer::local_content::hash_local_file;
 use crate::transfer::sidecars::{SidecarPaths, add_suffix};
 
 const LIMITS: BatchLimits = BatchLimits { concurrent_batch_count: 4, full_weight: 256 };
@@ -35,8 +36,8 @@ pub struct Installation {
     pub target_path: PathBuf,
     pub old_base: Option<BaseVersion>,
     pub old_origin: Option<CopyOrigin>,
-    /// The status of the file at `target_path`, if the drive has its content.
-    pub saved_status: Option<FileStatus>,
+    /// The status and the hash of the file at `target_path`, if the drive has its content.
+    pub saved_copy: Option<(FileStatus, blake3::Hash)>,
     pub obsolete_sidecars: Vec<SidecarPaths>,
     pub has_unsaved_commits: bool,
     pub discards_edits: bool,
@@ -139,7 +140,7 @@ impl Item {
         let Installation { fetched, remote_path, local_path, target_path, old_base, .. } = &self.file;
         let result = match self.file.discards_edits {
             true => rename_file(&fetched.path, target_path).map(|()| None),
-            false => rename_keeping_edit(&fetched.path, target_path, self.file.saved_status),
+            false => rename_keeping_edit(&fetched.path, target_path, self.file.saved_copy),
         };
         self.outcome.backup_path = match result {
             Ok(backup_path) => backup_path,
@@ -187,28 +188,50 @@ impl Item {
     }
 }
 
-/// Renames `new_path` to `target_path`. It keeps the file that it displaces, unless that still has `saved_status`, and
+/// Renames `new_path` to `target_path`. It keeps the file that it displaces, unless that is still `saved_copy`, and
 /// returns its new path.
 fn rename_keeping_edit(
     new_path: &Path,
     target_path: &Path,
-    saved_status: Option<FileStatus>,
+    saved_copy: Option<(FileStatus, blake3::Hash)>,
 ) -> io::Result<Option<PathBuf>> {
     match rename_no_replace(new_path, target_path) {
         Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {}
         result => return result.map(|()| None),
     }
     let backup_path = find_backup_path(target_path);
-    let saved_status = saved_status.filter(|status| get_path_status(target_path).ok().as_ref() == Some(status));
+    let saved_copy = saved_copy.filter(|(status, _)| get_path_status(target_path).ok().as_ref() == Some(status));
     replace_file(new_path, target_path, &backup_path)?;
     // The rename has changed `changed_ns`.
     let identify_content = |status: FileStatus| (status.file_id, status.size, status.modified_ns);
-    if saved_status.is_some_and(|status| {
+    // Some writes leave the status as it was.
+    if saved_copy.is_some_and(|(status, hash)| {
         get_path_status(&backup_path).ok().map(identify_content) == Some(identify_content(status))
+            && hash_local_file(&backup_path, status.kind == LocalKind::Symlink).ok() == Some(hash)
     }) {
         // A file that stays only takes space.
         remove_file(&backup_path).ok();
         return Ok(None);
     }
     Ok(Some(backup_path))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use super::*;
+
+    #[test]
+    fn displaced_file_is_kept_unless_it_has_the_compared_bytes() {
+        for (compared_content, is_kept) in [("old", false), ("odd", true)] {
+            let directory = tempfile::tempdir().unwrap();
+            let [new_path, target_path] = ["new", "old"].map(|name| directory.path().join(name));
+            fs::write(&new_path, "new").unwrap();
+            fs::write(&target_path, "old").unwrap();
+            let saved_copy = (get_path_status(&target_path).unwrap(), blake3::hash(compared_content.as_bytes()));
+            let backup_path = rename_keeping_edit(&new_path, &target_path, Some(saved_copy)).unwrap();
+            assert_eq!(backup_path.is_some_and(|path| path.exists()), is_kept);
+        }
+    }
 }

@@ -1,4 +1,5 @@
-//! Tells what has happened to a local copy since its last transfer. It reads only files whose status has changed.
+//! Tells what has happened to a local copy since its last transfer. Except in a backup, it reads only files whose
+//! status has changed.
 
 use std::collections::HashMap;
 use std::path::{Path, PathBuf};
@@ -27,7 +28,7 @@ impl Downloader<'_> {
         files: impl Iterator<Item = (&'a TreeEntry, PathBuf)>,
     ) -> Result<HashMap<DrivePath, Etag>> {
         let mut etags = HashMap::new();
-        for (TreeEntry { path, entry }, local_path) in files.filter(|_| !self.discard_edits) {
+        for (TreeEntry { path, entry }, local_path) in files.filter(|_| !self.discard_edits && !self.is_backup) {
             if let Ok(status) = get_path_status(&local_path)
                 && let Some(base) = self.bases.get_base(path, &local_path)?.filter(|base| Some(base.etag) == entry.etag)
                 && let Some(origin) = self.records.get_origin(&local_path)?
@@ -42,7 +43,7 @@ impl Downloader<'_> {
     }
 
     pub(super) async fn find_local_change(&self, remote_path: &DrivePath, local_path: &Path) -> Result<LocalChange> {
-        let status = get_path_status(local_path).ok().filter(|status| status.kind == LocalKind::File);
+        let status = get_path_status(local_path).ok().filter(|status| status.kind == LocalKind::File || self.is_backup);
         let Some(status) = status.filter(|_| !self.discard_edits) else { return Ok(LocalChange::None) };
         let Some(base) = self.bases.get_base(remote_path, local_path)? else { return Ok(LocalChange::None) };
         let origin = self.records.get_origin(local_path)?;
@@ -50,7 +51,7 @@ impl Downloader<'_> {
             Some(origin) => origin.is_unmodified(&status),
             None => Some(status.changed_ns) < self.records.get_presence_time(local_path)?,
         };
-        if is_unmodified || self.is_replaced(remote_path, local_path)? {
+        if is_unmodified && !self.is_backup || self.is_replaced(remote_path, local_path)? {
             return Ok(LocalChange::None);
         }
         Ok(match hash_existing_copy(local_path).await?.filter(|hash| *hash != base.content_hash) {

@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use futures::TryStreamExt;
+use futures::future::join_all;
 use meshdrive_client::advance_base;
 use meshdrive_client::shapefile::{FIRST_INDEX_PART, PartName};
 use meshdrive_client::sqlite_files::Sidecar;
@@ -13,7 +14,7 @@ use meshdrive_core::path::DrivePath;
 use meshdrive_platform::{remove_file, rename_no_replace};
 
 use super::local_changes::LocalChange;
-use super::{Downloader, EDITED_REASON, create_backup_path, hash_existing_copy};
+use super::{Downloader, EDITED_REASON, FileStep, create_backup_path, hash_existing_copy};
 use crate::base_versions::BaseVersion;
 use crate::session::allow_missing;
 use crate::transfer::batch::Outcome;
@@ -31,7 +32,10 @@ pub fn group_units(items: Vec<DownloadItem>) -> Vec<Vec<DownloadItem>> {
     group_by_unit(
         items,
         |(listed, _)| &listed.path,
-        |(_, path), _, kind| kind != Sidecar::LogIndex && is_database(path),
+        // Without local files, a group only makes them arrive together.
+        |(_, path), (_, sidecar_path), kind| {
+            kind != Sidecar::LogIndex && (is_database(path) || !path.exists() && !sidecar_path.exists())
+        },
     )
 }
 
@@ -42,6 +46,8 @@ fn is_spatial_index(listed: &TreeEntry) -> bool {
 
 impl Downloader<'_> {
     /// Fetches the changed files of a unit. An edited file never stays beside a part of a colleague's later state.
+    ///
+    /// No part takes its name before all have arrived.
     pub async fn download_unit_if_changed(&self, items: &[DownloadItem]) -> Result<Outcome> {
         let mut changes = Vec::new();
         for (listed, local_path) in items {
@@ -52,19 +58,27 @@ impl Downloader<'_> {
         } else if items.len() > 1 && !self.discard_edits {
             self.displace_stale_unit(items).await.context(items[0].0.path.clone())?;
         }
-        let mut outcomes = Vec::new();
+        let mut steps = Vec::new();
         for ((listed, local_path), change) in items.iter().zip(changes) {
             let download = async {
                 match items.len() > 1
                     && is_spatial_index(listed)
+                    && !matches!(steps.first(), Some(FileStep::Install(_)))
                     && self.skip_index(&items[0], listed, local_path).await?
                 {
-                    true => Ok(Outcome::Unchanged),
+                    true => Ok(FileStep::Keep(Outcome::Unchanged)),
                     false => self.download_if_changed(listed, local_path, change).await,
                 }
             };
-            outcomes.push(download.await.context(listed.path.clone()));
+            steps.push(download.await.context(listed.path.clone())?);
         }
+        let apply_step = async |(step, (listed, _)): (FileStep, &DownloadItem)| match step {
+            FileStep::Keep(outcome) => Ok(outcome),
+            FileStep::Install(download) => {
+                Ok(Outcome::Changed(Box::new(self.install_download(*download).await.context(listed.path.clone())?)))
+            }
+        };
+        let outcomes = join_all(steps.into_iter().zip(items).map(apply_step)).await;
         Ok(Outcome::Unit(outcomes.into_iter().collect::<Result<_>>()?))
     }
 

@@ -4,10 +4,11 @@
 //! and only after this run has saved its whole unit at the destination. So an interrupted move leaves every file under at
 //! least one name, and the same request continues it.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::{try_join, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
 use meshdrive_core::ids::DirectoryId;
 use meshdrive_core::interface::{
@@ -18,10 +19,15 @@ use meshdrive_core::path::DrivePath;
 use parking_lot::Mutex;
 
 use super::restores::convert_version;
+use super::units::{find_named_parts, is_stored_sidecar};
 use super::walk::get_version;
-use super::{ListingError, TreeEntry, TreeListing, check_single_tree, group_by_unit, list_tree};
+use super::{
+    ListingError, TreeEntry, TreeListing, check_single_tree, group_by_unit, hash_content, list_part_paths, list_tree,
+};
+use crate::shapefile::{FIRST_INDEX_PART, PartName, RECORD_PART_COUNT};
+use crate::sqlite_files::Sidecar;
 use crate::trees::walk::build_quorum_options;
-use crate::{ignore_absence, retry_write};
+use crate::{ignore_absence, is_outage, retry_write};
 
 const MAX_CONCURRENT_WRITES: usize = 64;
 
@@ -45,15 +51,40 @@ struct Pair {
     path: DrivePath,
     source: Option<TreeEntry>,
     existing: Option<DirectoryEntry>,
+    /// Whether the caller's record shows that an earlier run of this move has saved `existing`.
+    is_recorded_copy: bool,
 }
 
-/// Files that are saved in one transaction. The main file is the first.
-pub struct CopyUnit(Vec<Pair>);
+impl Pair {
+    fn new(path: DrivePath, source: Option<TreeEntry>, existing: Option<DirectoryEntry>) -> Self {
+        Self { path, source, existing, is_recorded_copy: false }
+    }
+
+    fn list_versions(&self) -> Vec<(&DrivePath, &DirectoryEntry)> {
+        let source = self.source.as_ref().map(|source| (&source.path, &source.entry));
+        source.into_iter().chain(self.existing.as_ref().map(|entry| (&self.path, entry))).collect()
+    }
+
+    fn has_same_content_id(&self) -> bool {
+        self.source
+            .as_ref()
+            .zip(self.existing.as_ref())
+            .is_some_and(|(source, entry)| has_same_content(&source.entry, entry))
+    }
+}
+
+/// Files that are saved in one transaction.
+pub struct CopyUnit {
+    /// The main file is the first.
+    pairs: Vec<Pair>,
+    /// Why it cannot be copied as a whole.
+    refusal: Option<DriveError>,
+}
 
 impl CopyUnit {
     /// Returns the files that it copies.
     pub fn iterate_sources(&self) -> impl Iterator<Item = &TreeEntry> {
-        self.0.iter().filter_map(|pair| pair.source.as_ref())
+        self.pairs.iter().filter_map(|pair| pair.source.as_ref())
     }
 
     /// Returns the sum of their lengths.
@@ -76,7 +107,7 @@ pub struct TreeCopy<'a> {
     options: CopyOptions,
     /// Those that are unavailable now come last.
     pub units: Vec<CopyUnit>,
-    /// The directories that could not be listed. Nothing below them is copied.
+    /// The sources and directories that could not be listed. Nothing below them is copied.
     pub listing_errors: Vec<ListingError>,
     /// By their depth.
     directories: BTreeMap<usize, Vec<Pair>>,
@@ -126,18 +157,111 @@ async fn list_pairs(
             existing_members = entries.map_ok(|listed| (listed.path.fold(), listed)).try_collect().await?;
         }
     }
+    let parts = match source.kind {
+        FileKind::File => list_part_pairs(drive, [&source.path, &destination], existing.is_some(), options).await?,
+        FileKind::Directory => Vec::new(),
+    };
     let depth = source.path.iterate_names().count();
     let root = TreeEntry { path: source.path.clone(), entry: convert_version(source) };
-    let mut pairs = vec![Pair { path: destination.clone(), source: Some(root), existing }];
+    let mut pairs = vec![Pair::new(destination.clone(), Some(root), existing)];
+    pairs.extend(parts);
     for member in members {
         let path =
             member.path.iterate_names().skip(depth).try_fold(destination.clone(), |path, name| path.join(name))?;
         let existing = existing_members.remove(&path.fold()).map(|listed| listed.entry);
-        pairs.push(Pair { path, source: Some(member), existing });
+        pairs.push(Pair::new(path, Some(member), existing));
     }
     let other_files = existing_members.into_values().filter(|listed| listed.entry.kind == FileKind::File);
-    pairs.extend(other_files.map(|TreeEntry { path, entry }| Pair { path, source: None, existing: Some(entry) }));
+    pairs.extend(other_files.map(|TreeEntry { path, entry }| Pair::new(path, None, Some(entry))));
     Ok(pairs)
+}
+
+/// Lists the files on either side that have the names of the other parts of the file `source` or of `destination`.
+async fn list_part_pairs(
+    drive: &dyn Drive,
+    [source, destination]: [&DrivePath; 2],
+    has_existing_file: bool,
+    options: ReadOptions,
+) -> DriveResult<Vec<Pair>> {
+    let paths = list_part_paths(destination);
+    // With another extension, as in `roads.shp.bak`, the copy is no part of a unit of that kind.
+    let has_same_parts = !paths.is_empty() && list_part_paths(source).len() == paths.len();
+    let find_sources =
+        async { if has_same_parts { find_named_parts(drive, source, options).await } else { Ok(Vec::new()) } };
+    let (sources, existing_parts) = try_join(find_sources, find_named_parts(drive, destination, options)).await?;
+    let (mut sources, mut pairs) = (sources.into_iter(), Vec::new());
+    for (path, existing) in paths.into_iter().zip(existing_parts) {
+        let source = sources.next().flatten();
+        // Without a `.shp`, they may be the parts that earlier commands have brought.
+        if source.is_some() || existing.is_some() && (has_existing_file || PartName::parse(&path).is_none()) {
+            // `ROADS.SHP` gets `ROADS.DBF`.
+            let extension = source
+                .as_ref()
+                .filter(|_| PartName::parse(&path).is_some())
+                .and_then(|source| source.path.as_str().rsplit_once('.'));
+            let spelled_path = extension
+                .zip(path.as_str().rsplit_once('.'))
+                .map(|((_, extension), (stem, _))| format!("{stem}.{extension}").parse());
+            pairs.push(Pair::new(spelled_path.transpose()?.unwrap_or(path), source, existing.map(|part| part.entry)));
+        }
+    }
+    Ok(pairs)
+}
+
+/// Groups `files` into units. `implied_paths` are the folded destinations that only the name of a main file has added.
+async fn build_units(
+    drive: &dyn Drive,
+    files: Vec<Pair>,
+    implied_paths: &HashSet<String>,
+    options: ReadOptions,
+) -> Vec<CopyUnit> {
+    let groups = group_by_unit(files, |pair| &pair.path, |_, _, _| true);
+    let splits = Vec::from_iter(groups.into_iter().map(|pairs| split_group(drive, pairs, options)));
+    let mut units: Vec<CopyUnit> = stream::iter(splits).buffered(MAX_CONCURRENT_WRITES).concat().await;
+    let is_implied = |pair: &Pair| implied_paths.contains(&pair.path.fold());
+    for CopyUnit { pairs, refusal } in &mut units {
+        // Further parts belong to their own main file, so they go only if that is copied or replaced.
+        let has_main_file = pairs[0].source.is_some() && !is_implied(&pairs[0]);
+        pairs.retain(|pair| has_main_file || pair.source.is_some() && !is_implied(pair));
+        // A command that names files deletes no other, except a spatial index or a sidecar.
+        let has_index_below = |pair: &Pair, limit| PartName::parse(&pair.path).is_some_and(|name| name.index < limit);
+        let is_unnamed =
+            |pair: &mut Pair| pair.source.is_none() && is_implied(pair) && has_index_below(pair, FIRST_INDEX_PART);
+        let kept_parts = Vec::from_iter(pairs.extract_if(.., is_unnamed));
+        let is_whole_source =
+            pairs.iter().filter(|pair| has_index_below(pair, RECORD_PART_COUNT)).count() == RECORD_PART_COUNT;
+        if let Some(Pair { path, .. }) =
+            kept_parts.first().filter(|_| is_whole_source && !pairs[0].has_same_content_id())
+        {
+            let detail =
+                format!("{path} is a part of the replaced shapefile, and the source has no such part: delete it first");
+            *refusal = Some(DriveError::PathConflict(detail));
+        }
+    }
+    units.retain(|unit| !unit.pairs.is_empty());
+    units
+}
+
+/// Makes a unit of its own of each of `pairs` that has only the name of a sidecar of the first.
+async fn split_group(drive: &dyn Drive, mut pairs: Vec<Pair>, options: ReadOptions) -> Vec<CopyUnit> {
+    let other_pairs = pairs.split_off(1);
+    let mut units = vec![CopyUnit { pairs, refusal: None }];
+    for pair in other_pairs {
+        let main = &units[0].pairs[0];
+        let is_part = match Sidecar::parse_path(&pair.path) {
+            Some(_) if main.source.is_some() || pair.source.is_some() => {
+                is_stored_sidecar(drive, main.list_versions(), pair.list_versions(), options).await
+            }
+            _ => Ok(true),
+        };
+        if is_part == Ok(false) {
+            units.push(CopyUnit { pairs: vec![pair], refusal: None });
+        } else {
+            units[0].pairs.push(pair);
+            units[0].refusal = units[0].refusal.take().or(is_part.err());
+        }
+    }
+    units
 }
 
 impl<'a> TreeCopy<'a> {
@@ -148,9 +272,25 @@ impl<'a> TreeCopy<'a> {
         options: CopyOptions,
     ) -> DriveResult<Self> {
         let (mut files, mut directories, mut listing_errors) = (Vec::new(), BTreeMap::<_, Vec<_>>::new(), Vec::new());
-        let mut directory_ids = HashMap::new();
+        let (mut directory_ids, mut implied_paths) = (HashMap::new(), HashSet::new());
+        let read_options = build_quorum_options(options.timeout);
+        let named_paths: HashSet<_> = roots.iter().map(|(_, destination)| destination.fold()).collect();
         for root in roots {
-            for pair in list_pairs(drive, root, build_quorum_options(options.timeout), &mut listing_errors).await? {
+            let (path, is_file) = (root.0.path.to_string(), root.0.kind == FileKind::File);
+            let pairs = match list_pairs(drive, root, read_options, &mut listing_errors).await {
+                Err(error) if named_paths.len() > 1 && !options.deletes_sources && !is_outage(&error) => {
+                    listing_errors.push(ListingError { path, error });
+                    continue;
+                }
+                result => result?,
+            };
+            for (index, pair) in pairs.into_iter().enumerate() {
+                if is_file
+                    && index > 0
+                    && (named_paths.contains(&pair.path.fold()) || !implied_paths.insert(pair.path.fold()))
+                {
+                    continue;
+                }
                 if pair.source.as_ref().is_some_and(|source| source.entry.kind == FileKind::Directory) {
                     directory_ids.insert(pair.path.fold(), None);
                     directories.entry(pair.path.iterate_names().count()).or_default().push(pair);
@@ -159,15 +299,23 @@ impl<'a> TreeCopy<'a> {
                 }
             }
         }
-        let mut units = Vec::new();
-        for mut pairs in group_by_unit(files, |pair| &pair.path, |_, _, _| true) {
-            // The destination's further parts belong to its own main file, so they go only if that is replaced.
-            let has_main_file = pairs[0].source.is_some();
-            pairs.retain(|pair| has_main_file || pair.source.is_some());
-            units.extend((!pairs.is_empty()).then_some(CopyUnit(pairs)));
-        }
+        let mut units = build_units(drive, files, &implied_paths, read_options).await;
         units.sort_by_cached_key(|unit| unit.iterate_sources().any(|source| source.entry.etag.is_none()));
         Ok(Self { drive, options, units, listing_errors, directories, directory_ids: directory_ids.into() })
+    }
+
+    /// Calls `is_recorded` with each file to copy, its destination, and the file that is there. It returns whether an
+    /// earlier run of this move has saved that file. A move replaces no other without [`CopyOptions::replaces_files`].
+    pub fn identify_earlier_copies<E>(
+        &mut self,
+        mut is_recorded: impl FnMut(&TreeEntry, &DrivePath, Option<&DirectoryEntry>) -> Result<bool, E>,
+    ) -> Result<(), E> {
+        for pair in self.units.iter_mut().flat_map(|unit| &mut unit.pairs) {
+            if let Some(source) = &pair.source {
+                pair.is_recorded_copy = is_recorded(source, &pair.path, pair.existing.as_ref())?;
+            }
+        }
+        Ok(())
     }
 
     fn create_write_options(&self) -> WriteOptions {
@@ -184,19 +332,26 @@ impl<'a> TreeCopy<'a> {
         }
     }
 
-    /// Creates the missing directories of the destination, with the modes and times of their sources. It stops at the
-    /// first failure.
-    pub async fn create_directories(&self) -> Result<(), ListingError> {
+    /// Creates the missing directories of the destination, with the modes and times of their sources. It fails at the
+    /// first outage, and returns the other failures. What belongs into such a directory then fails too.
+    pub async fn create_directories(&self) -> Result<Vec<ListingError>, ListingError> {
+        let mut failures = Vec::new();
         for pairs in self.directories.values() {
             let writes = Vec::from_iter(pairs.iter().map(|pair| async move {
                 self.create_directory(pair).await.map_err(|error| ListingError { path: pair.path.to_string(), error })
             }));
-            stream::iter(writes).buffer_unordered(MAX_CONCURRENT_WRITES).try_collect::<()>().await?;
+            let mut results = stream::iter(writes).buffer_unordered(MAX_CONCURRENT_WRITES);
+            while let Some(result) = results.next().await {
+                match result {
+                    Err(failure) if is_outage(&failure.error) => return Err(failure),
+                    result => failures.extend(result.err()),
+                }
+            }
         }
-        Ok(())
+        Ok(failures)
     }
 
-    async fn create_directory(&self, Pair { path, source, existing }: &Pair) -> DriveResult<()> {
+    async fn create_directory(&self, Pair { path, source, existing, .. }: &Pair) -> DriveResult<()> {
         let directory_id = match existing {
             Some(existing) if existing.kind == FileKind::Directory => existing.directory_id.clone(),
             _ => None,
@@ -220,17 +375,16 @@ impl<'a> TreeCopy<'a> {
     ///
     /// A move saves them also if they are there already. Otherwise two opposite moves could each delete its source.
     pub async fn copy_unit<'u>(&self, unit: &'u CopyUnit) -> DriveResult<CopiedUnit<'u>> {
-        let is_unchanged = |Pair { source, existing, .. }: &Pair| {
-            source.as_ref().zip(existing.as_ref()).is_some_and(|(source, entry)| has_same_content(&source.entry, entry))
-        };
-        if !self.options.deletes_sources && unit.0.iter().all(is_unchanged) {
+        unit.refusal.clone().map_or(Ok(()), Err)?;
+        let equalities = try_join_all(unit.pairs.iter().map(|pair| self.is_unchanged(pair))).await?;
+        if !self.options.deletes_sources && equalities.iter().all(|is_unchanged| *is_unchanged) {
             return Ok(CopiedUnit { unit, versions: Vec::new() });
         }
         let mut changes = Vec::new();
-        for pair @ Pair { path, source, existing } in &unit.0 {
+        for (pair @ Pair { path, source, existing, .. }, is_unchanged) in unit.pairs.iter().zip(equalities) {
             if let Some(existing) = existing
                 && (existing.kind == FileKind::Directory
-                    || !(self.options.replaces_files || is_unchanged(pair) || self.is_outdated_copy(pair).await?))
+                    || !(self.options.replaces_files || is_unchanged || self.is_outdated_copy(pair).await?))
             {
                 return Err(build_conflict(path, existing, self.options.replacement_hint));
             }
@@ -243,15 +397,47 @@ impl<'a> TreeCopy<'a> {
             };
             changes.push((path, existing.as_ref().map(get_etag).transpose()?, change));
         }
+        if self.options.deletes_sources {
+            try_join_all(unit.iterate_sources().map(|source| self.confirm_source(source))).await?;
+        }
         let mut versions = self.write_changes(&changes, self.find_parent_id(changes[0].0)?).await?;
         versions.retain(|version| !version.deleted);
         Ok(CopiedUnit { unit, versions })
     }
 
-    /// Returns whether the destination of a move has the content of a recent version of its source, as it does if the
-    /// source was changed between the copy and the deletion of an earlier run.
-    async fn is_outdated_copy(&self, Pair { source, existing, .. }: &Pair) -> DriveResult<bool> {
-        let (Some(source), Some(existing), true) = (source, existing, self.options.deletes_sources) else {
+    /// Returns whether the destination of `pair` has the bytes of its source. Separate uploads of equal bytes have two
+    /// content IDs, so it reads both files where the alternative is a refusal.
+    async fn is_unchanged(&self, pair: &Pair) -> DriveResult<bool> {
+        let [source, existing] = pair.list_versions()[..] else { return Ok(false) };
+        let describe = |(_, entry): (_, &DirectoryEntry)| (entry.kind, entry.size, entry.symlink);
+        if pair.has_same_content_id() || self.options.replaces_files || describe(source) != describe(existing) {
+            return Ok(pair.has_same_content_id());
+        }
+        let (source_hash, existing_hash) = try_join(self.hash_version(source), self.hash_version(existing)).await?;
+        Ok(source_hash == existing_hash)
+    }
+
+    async fn hash_version(&self, (path, entry): (&DrivePath, &DirectoryEntry)) -> DriveResult<blake3::Hash> {
+        let (file_key, version) = (Some(entry.file_id.0), Some(get_version(entry)?));
+        let options = ReadOptions { file_key, version, ..build_quorum_options(self.options.timeout) };
+        hash_content(&*self.drive.open_file(path, options).await?, self.options.timeout).await
+    }
+
+    /// Fails unless `source` is as it was listed. Its copy would bring back what a colleague has deleted or renamed.
+    async fn confirm_source(&self, TreeEntry { path, entry }: &TreeEntry) -> DriveResult<()> {
+        let current = ignore_absence(self.drive.get_info(path, build_quorum_options(self.options.timeout)).await)?;
+        let change = match current {
+            Some(current) if Some(current.etag) == entry.etag => return Ok(()),
+            Some(_) => "changed",
+            None => "deleted or renamed",
+        };
+        Err(DriveError::PathConflict(format!("not moved: {path} was {change} after the move began")))
+    }
+
+    /// Returns whether the destination of a move is its own copy of a recent version of its source, as it is if the
+    /// source was changed between the copy and the deletion of an earlier run. A record can outlive that source.
+    async fn is_outdated_copy(&self, Pair { source, existing, is_recorded_copy, .. }: &Pair) -> DriveResult<bool> {
+        let (Some(source), Some(existing), true) = (source, existing, *is_recorded_copy) else {
             return Ok(false);
         };
         let (file_key, options) = (Some(source.entry.file_id.0), build_quorum_options(self.options.timeout));
@@ -283,6 +469,9 @@ impl<'a> TreeCopy<'a> {
             changes.push((path, Some(get_etag(entry)?), PartChange::Delete));
         }
         self.write_changes(&changes, None).await.map_err(|error| match error {
+            DriveError::StaleVersion(current) if current.as_ref().is_none_or(|current| current.deleted) => {
+                DriveError::PathConflict("it was deleted or renamed while it was copied, and the copy stays".to_owned())
+            }
             DriveError::StaleVersion(_) => DriveError::PathConflict("it was changed after it was copied".to_owned()),
             error => error,
         })
@@ -321,7 +510,9 @@ impl<'a> TreeCopy<'a> {
     pub async fn remove_directories(&self) -> Vec<ListingError> {
         let mut failures = Vec::<(&DrivePath, DriveError)>::new();
         for pairs in self.directories.values().rev().filter(|_| self.options.deletes_sources) {
-            let sources = pairs.iter().filter_map(|pair| pair.source.as_ref());
+            let is_created =
+                |pair: &&Pair| self.directory_ids.lock().get(&pair.path.fold()).is_some_and(Option::is_some);
+            let sources = pairs.iter().filter(is_created).filter_map(|pair| pair.source.as_ref());
             let sources = sources.filter(|source| !failures.iter().any(|(path, _)| path.starts_with(&source.path)));
             let writes = Vec::from_iter(sources.map(|TreeEntry { path, entry }| async move {
                 let options = WriteOptions { base_etag: entry.etag, ..self.create_write_options() };
@@ -336,11 +527,12 @@ impl<'a> TreeCopy<'a> {
 
     /// Runs all steps, and returns the first failure. The other units are still copied or moved after the failure of one.
     pub async fn run_steps(mut self) -> Result<(), ListingError> {
-        self.create_directories().await?;
-        let (mut failures, copy) = (std::mem::take(&mut self.listing_errors), &self);
+        let mut failures = self.create_directories().await?;
+        failures.append(&mut self.listing_errors);
+        let copy = &self;
         let transfers = Vec::from_iter(copy.units.iter().map(|unit| async move {
             let result = async { copy.delete_sources(&copy.copy_unit(unit).await?).await }.await;
-            result.err().map(|error| ListingError { path: unit.0[0].path.to_string(), error })
+            result.err().map(|error| ListingError { path: unit.pairs[0].path.to_string(), error })
         }));
         let results = stream::iter(transfers).buffer_unordered(MAX_CONCURRENT_WRITES).collect::<Vec<_>>().await;
         failures.extend(results.into_iter().flatten());

@@ -39,7 +39,7 @@ pub use self::search::{describe_omission, search_tree, walk_names};
 pub use self::snapshots::TreeListing;
 pub use self::steps::TreeStep;
 pub use self::undeletions::{find_deletion_start, plan_rest_of_undeletion, plan_undeletion, restore_ancestors};
-pub use self::units::group_by_unit;
+pub use self::units::{group_by_unit, is_stored_database, list_part_paths};
 pub use self::unreadable_volumes::{list_unreadable_volumes, report_unreadable_volumes};
 pub use self::walk::{ListingError, PathFilter, allows_walk, check_single_tree, list_tree};
 pub use crate::history::{build_expired_error, stream_history};

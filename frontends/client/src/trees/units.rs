@@ -2,10 +2,103 @@
 
 use std::collections::HashMap;
 
+use futures::TryStreamExt;
+use futures::future::try_join_all;
+use meshdrive_core::interface::{DirectoryEntry, Drive, DriveResult, FileKind, ReadOptions, TreeEntry};
 use meshdrive_core::path::DrivePath;
 
-use crate::shapefile::PartName;
-use crate::sqlite_files::Sidecar;
+use super::restores::convert_version;
+use super::walk::get_version;
+use crate::ignore_absence;
+use crate::shapefile::{MAIN_PART, PART_COUNT, PartName};
+use crate::sqlite_files::{DATABASE_MAGIC, Sidecar, has_sidecar_prefix};
+
+const SIDECAR_PREFIX_BYTES: u64 = 8;
+
+/// Returns the paths that the other parts have if `main_path` is the main file of a unit.
+pub fn list_part_paths(main_path: &DrivePath) -> Vec<DrivePath> {
+    match PartName::parse(main_path) {
+        Some(name) if name.index == MAIN_PART => (1..PART_COUNT).map(|index| name.create_path(index)).collect(),
+        None if Sidecar::parse_path(main_path).is_none() => {
+            Sidecar::ALL.iter().filter_map(|sidecar| sidecar.create_path(main_path)).collect()
+        }
+        _ => Vec::new(),
+    }
+}
+
+/// Returns the file, if there is one, at each of the [`list_part_paths`] of `main_path`.
+pub(super) async fn find_named_parts(
+    drive: &dyn Drive,
+    main_path: &DrivePath,
+    options: ReadOptions,
+) -> DriveResult<Vec<Option<TreeEntry>>> {
+    let lookups = list_part_paths(main_path).into_iter().map(|path| async move {
+        let info = ignore_absence(drive.get_info(&path, options).await)?.filter(|info| info.kind == FileKind::File);
+        Ok(info.map(|info| {
+            let (path, member) = (info.path.clone(), info.member.clone());
+            TreeEntry { path, entry: DirectoryEntry { member, ..convert_version(info) } }
+        }))
+    });
+    try_join_all(lookups).await
+}
+
+/// Returns at most the first `length` bytes of the version `entry` at `path`, or `None` unless that is a regular file.
+async fn read_prefix(
+    drive: &dyn Drive,
+    (path, entry): (&DrivePath, &DirectoryEntry),
+    length: u64,
+    options: ReadOptions,
+) -> DriveResult<Option<Vec<u8>>> {
+    if entry.kind != FileKind::File || entry.symlink {
+        return Ok(None);
+    }
+    let options = ReadOptions { file_key: Some(entry.file_id.0), version: Some(get_version(entry)?), ..options };
+    let reader = drive.open_file(path, options).await?;
+    let length = length.min(reader.get_info().size);
+    if length == 0 {
+        return Ok(Some(Vec::new()));
+    }
+    Ok(Some(reader.read_range(0..length, options.timeout).await?.try_collect::<Vec<_>>().await?.concat()))
+}
+
+/// Returns whether any of `databases` is a SQLite database, and any of `sidecars` has the content of a sidecar. A name
+/// such as `field-journal` does not make a file a part of `field`.
+pub(super) async fn is_stored_sidecar(
+    drive: &dyn Drive,
+    databases: Vec<(&DrivePath, &DirectoryEntry)>,
+    sidecars: Vec<(&DrivePath, &DirectoryEntry)>,
+    options: ReadOptions,
+) -> DriveResult<bool> {
+    let mut has_database = false;
+    for file in databases {
+        has_database = has_database || has_database_prefix(drive, file, options).await?;
+    }
+    for file in sidecars.into_iter().take_while(|_| has_database).collect::<Vec<_>>() {
+        if read_prefix(drive, file, SIDECAR_PREFIX_BYTES, options)
+            .await?
+            .is_some_and(|prefix| has_sidecar_prefix(&prefix))
+        {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+async fn has_database_prefix(
+    drive: &dyn Drive,
+    file: (&DrivePath, &DirectoryEntry),
+    options: ReadOptions,
+) -> DriveResult<bool> {
+    Ok(read_prefix(drive, file, DATABASE_MAGIC.len() as u64, options).await?.as_deref() == Some(DATABASE_MAGIC))
+}
+
+/// Returns whether the drive has a SQLite database at `path`.
+pub async fn is_stored_database(drive: &dyn Drive, path: &DrivePath, options: ReadOptions) -> DriveResult<bool> {
+    match ignore_absence(drive.get_info(path, options).await)? {
+        Some(info) => has_database_prefix(drive, (path, &convert_version(info)), options).await,
+        None => Ok(false),
+    }
+}
 
 /// Groups `items` into units. The main file is the first of each group.
 ///

@@ -78,14 +78,16 @@ pub fn list_tree(
     is_recursive: bool,
     options: ReadOptions,
 ) -> stream::BoxStream<'_, Result<TreeEntry, ListingError>> {
-    list_filtered_tree(drive, root, is_recursive, options, &|_| false)
+    list_filtered_tree(drive, root, is_recursive, options.deleted, options, &|_| false)
 }
 
-/// Like [`list_tree`], without the paths for which `is_excluded` holds and all below them.
+/// Like [`list_tree`], without the paths for which `is_excluded` holds and all below them. It lists the deleted
+/// directories only if it `visits_deleted`.
 pub(super) fn list_filtered_tree<'a>(
     drive: &'a dyn Drive,
     root: DrivePath,
     is_recursive: bool,
+    visits_deleted: bool,
     options: ReadOptions,
     is_excluded: PathFilter<'a>,
 ) -> stream::BoxStream<'a, Result<TreeEntry, ListingError>> {
@@ -108,8 +110,11 @@ pub(super) fn list_filtered_tree<'a>(
             let may_hide_directory = options.deleted
                 && options.at.is_none()
                 && entry.version.is_none_or(|version| version >= MIN_HIDING_VERSION);
-            if is_recursive && (entry.kind == FileKind::Directory || entry.directory_id.is_some() || may_hide_directory)
-            {
+            let is_visited = match visits_deleted {
+                true => entry.kind == FileKind::Directory || entry.directory_id.is_some() || may_hide_directory,
+                false => entry.kind == FileKind::Directory && !entry.deleted,
+            };
+            if is_recursive && is_visited {
                 children.push((path.clone(), entry.after_mark));
             }
             Ok(TreeEntry { path, entry })

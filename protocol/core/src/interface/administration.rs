@@ -197,6 +197,9 @@ pub struct Status {
     /// Every volume.
     #[serde(default)]
     pub volumes: Vec<VolumeStatus>,
+    /// The number of closed volumes that `volumes` omits, because this peer has no access to them. It is 0 for a guest.
+    #[serde(default)]
+    pub hidden_volume_count: u64,
     /// Everything that needs attention.
     pub problems: Vec<Problem>,
     /// On an admin's peer, the mass changes of the last 7 days that nobody has dismissed.

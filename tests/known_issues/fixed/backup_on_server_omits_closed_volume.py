@@ -1,4 +1,4 @@
-"""`get -r /` on a server omits a closed volume, and exits with 0 and no warning.
+"""`get -r /` on a server must not omit a closed volume and exit with 0.
 
 Expected: the copy has the volume's file, or the command fails. With --control the volume has no access list.
 """
