@@ -146,3 +146,46 @@ fn history_follows_a_part_that_is_renamed_between_two_shapefiles() -> DriveResul
         Ok(())
     })
 }
+
+#[test]
+fn lease_of_the_main_part_excludes_a_laptop_that_has_missed_its_last_records() -> DriveResult<()> {
+    for (was_deleted, is_saved) in [(false, true), (true, true), (false, false)] {
+        let simulation = Simulation::new(1);
+        let cluster = start_cluster(&simulation);
+        let [holder, colleague] = [SERVER, LAPTOP].map(|peer| cluster.get_services(peer).unwrap());
+        let result = simulation.block_on(async {
+            let path = parse_path("job/a.shp");
+            save_file(&colleague, "job/notes", build_options(None)).await?;
+            if was_deleted {
+                let main = save_file(&colleague, "job/a.shp", build_options(None)).await?;
+                colleague.delete_file(&path, build_options(Some(main.etag))).await?;
+            }
+            colleague.get_info(&path, ReadOptions::default()).await.unwrap_err();
+            deliver_only(&simulation, |message| {
+                message.destination != LAPTOP || ![Method::POLL, Method::LOOK_UP_FILES].contains(&message.method)
+            });
+            if is_saved {
+                save_file(&holder, "job/a.shp", build_options(None)).await?;
+            }
+            holder.acquire_lease(&path, DEFAULT_TIMEOUT * 6, WriteOptions::default()).await?;
+            DriveResult::Ok(save_file(&colleague, "job/a.prj", build_options(None)).await)
+        })?;
+        assert!(matches!(result, Err(DriveError::LeaseHeld(_))), "{was_deleted}, {is_saved}: {result:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn part_is_not_saved_alone_while_the_receipts_of_the_main_part_time_out() -> DriveResult<()> {
+    let simulation = Simulation::new(1);
+    let cluster = start_cluster(&simulation);
+    let drive = &cluster.get_services(LAPTOP).unwrap();
+    simulation.block_on(async {
+        save_file(drive, "job/a.shp", build_options(None)).await?;
+        let table = save_file(drive, "job/a.dbf", build_options(None)).await?;
+        deliver_only(&simulation, |message| message.method != Method::REQUEST_RECEIPT);
+        let result = drive.delete_file(&table.path, build_options(Some(table.etag))).await;
+        assert!(matches!(result, Err(DriveError::Unavailable(_))), "{result:?}");
+        Ok(())
+    })
+}
