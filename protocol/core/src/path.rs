@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::codec::truncate_hash;
 use crate::encryption::SecretKey;
@@ -66,8 +66,23 @@ impl DrivePath {
 
     /// Returns the path of the child called `name`.
     pub fn join(&self, name: &str) -> Result<Self, PathError> {
+        Self::try_from(self.join_unbounded(name)?.0)
+    }
+
+    /// Like [`Self::join`], for the path of a stored entry in a reply. A directory move may have made that longer than
+    /// [`MAX_PATH_BYTES`]. No request can name it then, but it must not fail a list of other entries.
+    pub fn join_unbounded(&self, name: &str) -> Result<Self, PathError> {
         validate_name(name)?;
-        Self::try_from(if self.is_root() { name.to_owned() } else { format!("{self}/{name}") })
+        Ok(Self(if self.is_root() { name.to_owned() } else { format!("{self}/{name}") }))
+    }
+
+    /// Deserializes a result of [`Self::join_unbounded`].
+    pub fn deserialize_unbounded<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let path = String::deserialize(deserializer)?;
+        if !path.is_empty() {
+            path.split('/').try_for_each(validate_name).map_err(serde::de::Error::custom)?;
+        }
+        Ok(Self(path))
     }
 
     /// Returns the form in which paths are compared.

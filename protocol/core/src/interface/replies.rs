@@ -23,6 +23,7 @@ pub enum FileKind {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct VersionInfo {
     /// The path, as it was spelled when it was created.
+    #[serde(deserialize_with = "DrivePath::deserialize_unbounded")]
     pub path: DrivePath,
     /// Versions compare within one `file_id`. It changes only when a directory above the path is moved.
     pub file_id: FileId,

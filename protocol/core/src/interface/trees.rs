@@ -18,6 +18,7 @@ const MAX_PATTERN_BYTES: usize = 1024;
 #[derive(Serialize, Deserialize, ToSchema)]
 pub struct TreeEntry {
     /// The path from the drive's root.
+    #[serde(deserialize_with = "DrivePath::deserialize_unbounded")]
     pub path: DrivePath,
     /// The entry.
     #[serde(flatten)]

@@ -15,8 +15,8 @@ use crate::gossip::scopes::has_quorum;
 use crate::gossip::view::Selection;
 use crate::gossip::{ListedEntry, MetadataReader, ReadError, ReadPolicy, Visibility};
 
-/// A drive at its peak rate has some hundred moves in progress.
-const MAX_HELD_LOGS: usize = 4096;
+/// A drive at its peak rate has some hundred moves in progress. A crashed writer of file sets may leave many more logs held.
+const HELD_PAGE_LENGTH: usize = 4096;
 
 impl MetadataReader {
     /// Returns the first `count` servers of the ranking that all peers share.
@@ -41,12 +41,19 @@ impl MetadataReader {
             context.check_acceptors(shard, read).await?;
             context.check_epoch(shard, read).await?;
         }
-        let held_keys = self.view.list_scope_held_logs(scope, MAX_HELD_LOGS);
-        let selections = self.view.select_entries(&held_keys, Coverage::Current, read).await;
-        let is_published = |selection: &Selection| matches!(selection, Selection::Published(..));
-        match held_keys.len() < MAX_HELD_LOGS && selections.iter().all(is_published) {
-            true => Ok(()),
-            false => Err(ReadError::Unavailable("a move or file set has reached the server only in part".to_owned())),
+        let mut after = None;
+        loop {
+            let held_keys = self.view.list_scope_held_logs(scope, after, HELD_PAGE_LENGTH);
+            let selections = self.view.select_entries(&held_keys, Coverage::Current, read).await;
+            if !selections.iter().all(|selection| matches!(selection, Selection::Published(..))) {
+                return Err(ReadError::Unavailable(
+                    "a move or file set has reached the server only in part".to_owned(),
+                ));
+            }
+            after = held_keys.get(HELD_PAGE_LENGTH - 1).copied();
+            if after.is_none() {
+                return Ok(());
+            }
         }
     }
 

@@ -2,7 +2,12 @@
 
 use futures::TryStreamExt;
 use futures::future::join;
-use meshdrive_core::interface::{ChangeFilter, Drive, NamePattern, PageRequest, ReadOptions, TreeEntry, Usage};
+use meshdrive_consensus::paxos::messages::FastAccept;
+use meshdrive_core::interface::{
+    Attributes, ChangeFilter, Drive, FileSetPart, MAX_FILE_SET_PARTS, NamePattern, PageRequest, PartChange,
+    ReadOptions, TreeEntry, Usage,
+};
+use meshdrive_core::path::MAX_PATH_BYTES;
 
 use super::*;
 use crate::catalogs::check_catalogs;
@@ -233,4 +238,77 @@ fn search_cursor_is_refused_once_its_server_has_restarted() -> DriveResult<()> {
     let result = simulation.block_on(find_page(&cluster, cursor));
     assert!(matches!(result, Err(DriveError::PathConflict(_))), "{result:?}");
     Ok(())
+}
+
+#[test]
+fn undecided_file_sets_of_a_crashed_writer_stop_no_query() -> DriveResult<()> {
+    const SET_COUNT: usize = 70;
+    let simulation = Simulation::new(1);
+    let cluster = start_cluster(&simulation);
+    simulation.block_on(save_bytes(&cluster, "report", WriteMode::Replace, 10))?;
+    let proposed_primaries = Arc::new(parking_lot::Mutex::new(std::collections::BTreeSet::new()));
+    let primary_logs = proposed_primaries.clone();
+    simulation.set_message_filter(move |message| {
+        let fast_proposal = message.decode_request::<Envelope<FastAccept>>().map(|request| request.body.proposal);
+        let proposal = fast_proposal.or_else(|| Some(message.decode_request::<Envelope<Accept>>()?.body.vote.proposal));
+        let Some(proposal) = proposal.filter(|it| matches!(it.record.kind, RecordKind::Write { .. })) else {
+            return Verdict::Deliver;
+        };
+        primary_logs.lock().insert(proposal.record.log);
+        Verdict::Drop
+    });
+    for set_index in 0..SET_COUNT {
+        let create_part = move |index: usize| {
+            Ok(FileSetPart {
+                path: parse_path(&format!("{set_index}-{index}")),
+                base_etag: None,
+                lease_epoch: None,
+                attributes: Attributes::default(),
+                change: PartChange::Replace,
+                body: Bytes::new().into(),
+            })
+        };
+        let (laptop, parts) = (cluster.get_services(LAPTOP).unwrap(), (0..MAX_FILE_SET_PARTS).map(create_part));
+        let options = WriteOptions { timeout: DEFAULT_TIMEOUT * 6, ..WriteOptions::default() };
+        let save = async move { laptop.saver.save_file_set(stream::iter(parts).boxed(), options).await };
+        drop(cluster.world.spawn_on(LAPTOP, save));
+    }
+    assert!(simulation.run_until(DEFAULT_TIMEOUT * 6, || proposed_primaries.lock().len() == SET_COUNT));
+    cluster.stop_peer(LAPTOP, World::crash_peer);
+    simulation.clear_message_filter();
+    cluster.start_peer(LAPTOP);
+    simulation.run_for(DEFAULT_TIMEOUT);
+    simulation.block_on(async {
+        assert_eq!(get_bytes(&cluster, "").await?, (10, 0));
+        let options = ReadOptions { consistency: Consistency::Latest, ..ReadOptions::default() };
+        let laptop = cluster.get_services(LAPTOP).unwrap();
+        assert_eq!(
+            laptop.query_changes(&DrivePath::ROOT, ChangeFilter::default(), 10, options).await?.versions.len(),
+            1
+        );
+        Ok(())
+    })
+}
+
+#[test]
+fn path_that_a_move_has_made_too_long_is_listed_with_the_others() -> DriveResult<()> {
+    let simulation = Simulation::new(1);
+    let cluster = start_cluster(&simulation);
+    let [server, laptop] = [SERVER, LAPTOP].map(|peer| cluster.get_services(peer).unwrap());
+    let (suffix, new_name) = (format!("{}/f", format!("/{}", "d".repeat(250)).repeat(16)), "n".repeat(79));
+    let long_path = format!("{new_name}{suffix}");
+    assert_eq!(long_path.len(), MAX_PATH_BYTES + 1);
+    simulation.block_on(async {
+        let file = save_bytes(&cluster, &format!("a{suffix}"), WriteMode::Replace, 1).await?;
+        server.delete_file(&file.path, WriteOptions { base_etag: Some(file.etag), ..WriteOptions::default() }).await?;
+        move_directory(&cluster, SERVER, "a", &new_name).await?;
+        let changes =
+            laptop.query_changes(&DrivePath::ROOT, ChangeFilter::default(), 100, ReadOptions::default()).await?;
+        assert_eq!(changes.versions.iter().filter(|info| info.path.as_str() == long_path).count(), 2);
+        let (filter, options) =
+            ("f".parse::<NamePattern>()?.into(), ReadOptions { deleted: true, ..Default::default() });
+        let result = laptop.query_names(&DrivePath::ROOT, filter, PageRequest::default(), options).await?;
+        assert_eq!(Vec::from_iter(result.entries.iter().map(|entry| entry.path.as_str())), [long_path.as_str()]);
+        Ok(())
+    })
 }

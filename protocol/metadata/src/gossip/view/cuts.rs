@@ -14,8 +14,6 @@ pub(crate) struct ChangedLog {
     pub queued: QueuedLog,
     pub entry: Option<Entry>,
     pub expired_version: Version,
-    /// Whether `entry` may advance without a new head.
-    pub is_held: bool,
 }
 
 impl PublishedView {
@@ -27,15 +25,16 @@ impl PublishedView {
             let head = heads.get_head(LogId::File(file_key));
             let log = self.read_log(file_key, head.as_deref().map(|head| &**head));
             let expired_version = head.map_or(0, |head| head.get_expired_version());
-            ChangedLog { file_key, queued, entry: log.entry, expired_version, is_held: log.basis.is_some() }
+            ChangedLog { file_key, queued, entry: log.entry, expired_version }
         };
         heads.read_change_queue(scope, after, limit).into_iter().map(describe_log).collect()
     }
 
-    /// Returns the first `limit` held logs of `scope`.
-    pub fn list_scope_held_logs(&self, scope: Scope, limit: usize) -> Vec<FileKey> {
+    /// Returns the first `limit` held logs of `scope` that follow `after`.
+    pub fn list_scope_held_logs(&self, scope: Scope, after: Option<FileKey>, limit: usize) -> Vec<FileKey> {
         let scope = (&*self.context.roster.get_roster(), scope);
-        let rows = self.context.environment.database.scan_scope::<LogView>(HELD_LOGS, scope, None, limit);
+        let (database, after) = (&self.context.environment.database, after.map(FileKey::to_bytes));
+        let rows = database.scan_scope::<LogView>(HELD_LOGS, scope, after.as_ref().map(|key| &key[..]), limit);
         rows.into_iter().filter_map(|(key, _)| key.try_into().ok().map(FileKey::from_bytes)).collect()
     }
 }

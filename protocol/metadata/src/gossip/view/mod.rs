@@ -13,6 +13,7 @@ mod snapshots;
 use std::sync::Arc;
 
 use event_listener::Event;
+use meshdrive_consensus::heads::QueuedChange;
 use meshdrive_core::disk_mutex::DiskMutex;
 use meshdrive_core::entry::{Entry, EntryKind};
 use meshdrive_core::environment::{Table, WriteBatch};
@@ -208,6 +209,10 @@ impl PublishedView {
         let entry = head.and_then(|head| head.entry.as_ref());
         if let Some(entry) = entry.filter(|entry| entry.get_last_part_version() <= log.get_version()) {
             log.raise_entry(entry);
+        }
+        if log.basis.is_some() {
+            // The entry of a held log may advance without a new head, which would queue the change.
+            self.context.heads.queue_change(file_key, QueuedChange::default(), batch);
         }
         let is_held = log.minimum.is_some()
             || head.is_some_and(|head| head.get_intent().is_some() || head.get_version() > log.get_version());

@@ -198,8 +198,9 @@ impl Catalog {
         };
         let Some(version) = version else { return Ok(Vec::new()) };
         let name = self.namespace.find_name(&version, timeout).await;
-        let location = Location { file_key, path: parent.join(&name)?, parent, name, ancestors: Vec::new() };
+        let location = Location { file_key, path: parent.join_unbounded(&name)?, parent, name, ancestors: Vec::new() };
         let policy = ReadPolicy { needs_content: false, ..ReadPolicy::new(Consistency::Local, timeout) };
-        self.namespace.trace_version(&location, version, MoveTracing::Link, policy).await
+        let trace = self.namespace.trace_version(&location, version, MoveTracing::Link, policy).await?;
+        Ok(trace.into_iter().map(|info| VersionInfo { path: location.path.clone(), ..info }).collect())
     }
 }

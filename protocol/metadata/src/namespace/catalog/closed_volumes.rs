@@ -81,7 +81,7 @@ impl Catalog {
             let (head, mut queued) = (self.namespace.heads.get_head(LogId::File(file_key)), QueuedLog::default());
             queued.change.is_reset = purged_logs.contains(&file_key);
             let expired_version = head.map_or(0, |head| head.get_expired_version());
-            ChangedLog { file_key, queued, entry, expired_version, is_held: false }
+            ChangedLog { file_key, queued, entry, expired_version }
         };
         loop {
             let page = self.namespace.list_logs(directory, cursor, MAX_PAGE_LENGTH, policy).await?;

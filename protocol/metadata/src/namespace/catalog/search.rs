@@ -146,7 +146,7 @@ impl Catalog {
                 .filter(|&id| self.is_included(id, &scan.omitted) && visited.insert(id));
             let children = VecDeque::from_iter(children);
             if !children.is_empty() {
-                let path = level.path.join(&item.name)?;
+                let path = level.path.join_unbounded(&item.name)?;
                 scan.levels.push(Level::new(path, vec![(file_key, item.version)], children));
             }
         }
@@ -182,7 +182,7 @@ impl Catalog {
         let parents = BTreeMap::from_iter(logs.into_iter().map(|(path, key, _)| (key, path)));
         let mut entries = Vec::new();
         for entry in namespace.describe_logs(listed, None, has_deleted, timeout).await? {
-            entries.push(TreeEntry { path: parents[&entry.file_id.0].join(&entry.name)?, entry });
+            entries.push(TreeEntry { path: parents[&entry.file_id.0].join_unbounded(&entry.name)?, entry });
         }
         Ok(SearchResult { entries, truncated: next_cursor.is_some(), next_cursor, omitted_volumes })
     }

@@ -51,7 +51,11 @@ pub(super) struct Node {
 impl Node {
     pub fn enter_child(&self, child: &Child) -> DriveResult<Self> {
         let link = (FileKey { directory: self.id, name_hash: child.name_hash }, child.version);
-        Ok(Self { id: child.id, path: self.path.join(&child.name)?, links: [&self.links[..], &[link]].concat() })
+        Ok(Self {
+            id: child.id,
+            path: self.path.join_unbounded(&child.name)?,
+            links: [&self.links[..], &[link]].concat(),
+        })
     }
 }
 

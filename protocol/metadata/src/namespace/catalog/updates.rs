@@ -126,9 +126,7 @@ impl Catalog {
             }
             items.extend(item.map(|item| (item.name_hash, item)));
             batch.changes.extend(rows.changes);
-            // A held log stays queued.
-            let row_keys = &log.queued.row_keys[..log.queued.row_keys.len() - usize::from(log.is_held)];
-            row_keys.iter().for_each(|key| batch.delete(QUEUED_CHANGES, key.clone()));
+            log.queued.row_keys.iter().for_each(|key| batch.delete(QUEUED_CHANGES, key.clone()));
         }
         let changed_pages = Vec::from_iter(pages.into_iter().filter(|(_, (_, is_changed))| *is_changed));
         self.invalidate_subtrees(changed_pages.iter().map(|(page_key, _)| page_key.directory), &mut batch);
