@@ -130,6 +130,7 @@ impl Network {
         self.add_item(destination, item, request.payload.len(), delay);
         let single_call = async {
             sleep(REPLY_TIMEOUT + self.endpoint.ack_margin.get_duplication_delay()).await;
+            sleep(self.get_congestion_allowance()).await;
             self.clone().send_single_call(request).await
         };
         tokio::select! {

@@ -86,7 +86,9 @@ impl Network {
             };
             *self.maintained_peers.lock() = HashSet::from_iter(peers.iter().copied());
             let mut is_complete = true;
-            let stall_tolerance = REDIAL_STALL_TIME + self.endpoint.ack_margin.get_duplication_delay();
+            // A handshake and its search for the path MTU would wait in the same queue, and lengthen it.
+            let stall_tolerance = REDIAL_STALL_TIME
+                + self.endpoint.ack_margin.get_duplication_delay().max(self.get_congestion_allowance());
             for peer in peers.into_iter().filter(|peer| !self.has_usable_link(*peer, stall_tolerance)) {
                 self.start_dial(peer, false);
                 is_complete = false;

@@ -24,6 +24,9 @@ const EXTRA_TIMEOUT_LIFETIME: Duration = Duration::from_secs(3);
 /// A peer whose replies raise the ping timeout of [`Tolerance::High`] by this much is overloaded.
 const MIN_OVERLOAD_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// The most that the queue of this peer's own uplink adds to a wait. Longer samples come from pauses.
+const MAX_CONGESTION_DELAY: Duration = Duration::from_secs(5);
+
 /// Bounds the wait for a stuck holder. Content leaves in order, so it counts from the reply to the previous request.
 const CONTENT_TIMEOUT: Duration = Duration::from_secs(60);
 /// Bounds the wait of one request with content behind all earlier ones.
@@ -174,7 +177,7 @@ impl BlockService {
         loop {
             let since = self.environment.get_time();
             let is_silent = || self.activity.get_activity(peer).last_reply_at <= Some(since);
-            self.environment.sleep(interval).await;
+            self.environment.sleep(interval + self.get_congestion_delay()).await;
             if is_silent() {
                 self.activity.send_ping(&self.environment, peer, since);
                 self.environment.sleep(self.compute_ping_timeout(peer, tolerance)).await;
@@ -183,6 +186,14 @@ impl BlockService {
                 }
             }
             interval = (interval * 3).min(MAX_PING_INTERVAL);
+        }
+    }
+
+    /// Completes after `peer` has answered anything, such as the ping that [`Self::wait_until_unresponsive`] has given up on.
+    pub(crate) async fn wait_until_responsive(&self, peer: PeerId) {
+        let since = self.environment.get_time();
+        while self.activity.get_activity(peer).last_reply_at <= Some(since) {
+            self.environment.sleep(MAX_PING_INTERVAL).await;
         }
     }
 
@@ -262,6 +273,11 @@ impl BlockService {
 
     fn compute_ping_timeout(&self, peer: PeerId, tolerance: Tolerance) -> Duration {
         let extra_timeout = self.activity.get_activity(peer).get_extra_timeout(tolerance, self.environment.get_time());
-        tolerance.compute_ping_timeout(self.get_round_trip_time(peer)) + extra_timeout
+        tolerance.compute_ping_timeout(self.get_round_trip_time(peer)) + extra_timeout.max(self.get_congestion_delay())
+    }
+
+    /// Returns how much longer a reply may take because all links are delayed. Pings and hedges would add to that queue.
+    pub(crate) fn get_congestion_delay(&self) -> Duration {
+        (2 * self.environment.transport.get_common_delay()).min(MAX_CONGESTION_DELAY)
     }
 }

@@ -5,8 +5,9 @@ use meshdrive_core::interface::{
     DriveError, DriveResult, DriveStream, FileSetPart, MAX_FILE_SET_PARTS, PartChange, VersionInfo, WriteMode,
     WriteOptions,
 };
-use meshdrive_metadata::namespace::{BaseRule, PendingWrite};
+use meshdrive_metadata::namespace::{BaseRule, MAX_UNPACED_COUNT, PendingWrite};
 
+use crate::saving::part_window::PartWindow;
 use crate::saving::save::CONFIRMATION_DELAY;
 use crate::saving::staged_content::StagedContent;
 use crate::saving::{FileSaver, chunker, declare_body};
@@ -28,6 +29,7 @@ impl FileSaver {
         let (mut writes, mut contents, mut modes, mut total_length) = (Vec::new(), Vec::new(), Vec::new(), 0_u64);
         // After one lookup has failed, the other parts make none. Each could wait for the whole timeout.
         let mut may_predict = true;
+        let mut window = PartWindow::new(&self.environment, &self.namespace);
         while let Some(part) = self
             .namespace
             .confirm_during(
@@ -96,7 +98,10 @@ impl FileSaver {
                 let staging = async {
                     let head = if may_predict { write.predict_head().await } else { write.assume_unavailable_head() };
                     may_predict = !head.is_unavailable;
-                    self.stage_content(write, head, mode.clone(), &mut chunker, is_small).await
+                    window.wait_for_capacity().await?;
+                    let content = self.stage_content(write, head, mode.clone(), &mut chunker, is_small).await?;
+                    window.add_part(&content);
+                    DriveResult::Ok(content)
                 };
                 contents.push(self.namespace.confirm_during(&writes, CONFIRMATION_DELAY, Box::pin(staging)).await?);
             }
@@ -109,6 +114,10 @@ impl FileSaver {
                 write.set_copy(file_key, version);
             }
             modes.push(mode);
+            if writes.len() == MAX_UNPACED_COUNT + 2 {
+                // Each further part would begin a confirmation, and abandon it. The commit repeats any failure.
+                _ = self.namespace.check_all_claims(&writes).await;
+            }
         }
         let versions = loop {
             match self.namespace.commit_file_set(&writes, &mut contents).await {
@@ -129,12 +138,16 @@ impl FileSaver {
         error: DriveError,
     ) -> DriveResult<()> {
         self.namespace.must_relocate(writes, &error).await?.then_some(()).ok_or(error)?;
+        let mut window = PartWindow::new(&self.environment, &self.namespace);
         for (index, mode) in modes.iter().enumerate() {
             let (earlier_parts, [write, ..]) = writes.split_at_mut(index) else { break };
             let former_key = write.get_file_key();
             Box::pin(write.resolve_part_again(earlier_parts)).await?;
             if let Some(content) = contents.get_mut(index) {
-                Box::pin(self.stage_again(write, former_key, mode, content)).await?;
+                window.wait_for_capacity().await?;
+                if Box::pin(self.stage_again(write, former_key, mode, content)).await? {
+                    window.add_part(content);
+                }
             }
         }
         Ok(())

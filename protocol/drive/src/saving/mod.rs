@@ -6,6 +6,7 @@ mod body_memory;
 mod chunker;
 mod encoder;
 mod file_sets;
+mod part_window;
 mod references;
 mod resumption;
 mod save;

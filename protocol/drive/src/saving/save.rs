@@ -171,20 +171,22 @@ impl FileSaver {
         }
     }
 
-    /// Sends `content` again if `write` was resolved again, and no longer leads to `former_key`.
+    /// Sends `content` again if `write` was resolved again, and no longer leads to `former_key`. Returns whether it has.
+    ///
+    /// Receipts hold for one log. The new one may have the base of `write`, whose client knew more than this peer.
     pub(super) async fn stage_again(
         &self,
         write: &PendingWrite<'_>,
         former_key: FileKey,
         mode: &WriteMode,
         content: &mut StagedContent,
-    ) -> DriveResult<()> {
-        // No other log has the base of a write.
-        if write.get_file_key() != former_key && !write.is_saved() && !write.has_base() {
+    ) -> DriveResult<bool> {
+        let has_other_log = write.get_file_key() != former_key && !write.is_saved();
+        if has_other_log {
             let mut chunker = self.uploader.open_body(content.read_body(), mode, write.get_timeout()).await?;
             *content = self.stage_content(write, write.predict_head().await, mode.clone(), &mut chunker, true).await?;
         }
-        Ok(())
+        Ok(has_other_log)
     }
 
     /// Appends `body`, and resolves the path again if its directory is moved while the append waits behind others.

@@ -170,6 +170,18 @@ impl StagedContent {
         Ok(())
     }
 
+    /// Returns a future of the time at which the current build ends. It fails only if too few servers give receipts, since
+    /// any other error may stem from a wrongly predicted base.
+    pub(super) fn wait_for_delivery(&self) -> BoxFuture<'static, DriveResult<MonotonicTime>> {
+        let result = OptionFuture::from(self.state.lock().build.as_ref().map(|build| build.result.clone()));
+        let get_end_time = |result| match result {
+            Some((Err(error @ DriveError::Unavailable(_)), _)) => Err(error),
+            Some((_, end_time)) => Ok(end_time),
+            None => Ok(MonotonicTime::ZERO),
+        };
+        result.map(get_end_time).boxed()
+    }
+
     /// Returns whether the voters of a fast commit get the content for the predicted base, or its receipts.
     pub fn has_voters(&self) -> bool {
         self.has_voters || self.may_precede_receipts
@@ -244,19 +256,27 @@ impl BuildState {
     /// that wait for the log needs to do that, and the uploads of the others would starve it.
     fn predict_build(&mut self, base: Option<&FileVersion>, key_version: KeyVersion, head_slot: Slot) {
         if self.select_base(base).is_none_or(|base| base.entry.manifest.key_version >= key_version) {
-            self.get_build(base, key_version, head_slot);
+            self.get_build(base, key_version, head_slot, true);
         }
     }
 
-    fn get_build(&mut self, base: Option<&FileVersion>, key_version: KeyVersion, head_slot: Slot) -> &Build {
+    /// Without `needs_receipts`, a successful build does not age: each voter checks that it still has the content.
+    fn get_build(
+        &mut self,
+        base: Option<&FileVersion>,
+        key_version: KeyVersion,
+        head_slot: Slot,
+        needs_receipts: bool,
+    ) -> &Build {
         let base = self.select_base(base);
         let inputs =
             (base.and_then(|base| base.entry.content.as_ref()).map(|content| content.root), key_version, head_slot);
         let environment = self.body.uploader.block_service.get_environment();
         let previous_build = self.build.take_if(|build| {
             build.inputs != inputs
-                || build.result.peek().is_some_and(|(_, time)| {
-                    environment.get_time().saturating_sub(*time) > PreparedContent::MAX_RECEIPT_AGE
+                || build.result.peek().is_some_and(|(result, time)| {
+                    (needs_receipts || result.is_err())
+                        && environment.get_time().saturating_sub(*time) > PreparedContent::MAX_RECEIPT_AGE
                 })
         });
         self.build.get_or_insert_with(|| {
@@ -299,7 +319,8 @@ impl ContentBuilder for StagedContent {
         let LogState { first_key_version: key_version, head_slot, .. } = *state;
         self.state.lock().proposed_slot = head_slot + 1;
         if let Some(voters) = &state.fast_voters {
-            let Build { voter_content, result, .. } = self.state.lock().get_build(base, key_version, head_slot).clone();
+            let Build { voter_content, result, .. } =
+                self.state.lock().get_build(base, key_version, head_slot, self.may_precede_receipts).clone();
             // The outcome of a proposal whose upload has failed would stay unknown.
             let has_failed = result.peek().is_some_and(|(result, _)| result.is_err());
             let names_voters = |prepared: &PreparedContent| {
@@ -333,7 +354,7 @@ impl ContentBuilder for StagedContent {
     ) -> DriveResult<PreparedContent> {
         self.state.lock().is_requested = true;
         loop {
-            let build = self.state.lock().get_build(base, key_version, head_slot).clone();
+            let build = self.state.lock().get_build(base, key_version, head_slot, true).clone();
             let (result, time) = build.result.await;
             if self.environment.get_time().saturating_sub(time) <= PreparedContent::MAX_RECEIPT_AGE {
                 self.state.lock().first_key_version.get_or_insert(key_version);

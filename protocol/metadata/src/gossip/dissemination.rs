@@ -98,7 +98,7 @@ impl Disseminator {
 
     /// Has the nearest well-connected server broadcast `records`.
     async fn relay_records(&self, records: Vec<Arc<CertifiedRecord>>) {
-        let Context { environment, liveness, hedger, .. } = &*self.context;
+        let Context { environment, liveness, hedger, consensus, .. } = &*self.context;
         let topology = liveness.get_topology();
         let mut announcement = Announce { records, forwarding: Forwarding::None };
         if !topology.is_home_well_connected {
@@ -109,6 +109,8 @@ impl Disseminator {
             .sort_by_cached_key(|relay| (!liveness.is_live(*relay), !topology.well_connected_servers.contains(relay)));
         announcement.forwarding = Forwarding::AllSites;
         let service_time = RELAY_TIMING.service_time + RELAY_TIME_PER_RECORD * (announcement.records.len() as u32 - 1);
+        // The announcement waits in the same queues as the commit, and each further relay would lengthen them.
+        let service_time = service_time + consensus.proposer.get_queueing_delay() * 2;
         hedger.call_any(relays, &announcement, HedgeTiming { service_time, ..RELAY_TIMING }, |()| true).await;
     }
 

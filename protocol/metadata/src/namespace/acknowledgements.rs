@@ -2,11 +2,13 @@
 
 use std::sync::Arc;
 
+use futures::future::{join_all, try_join_all};
 use meshdrive_consensus::paxos::Committed;
 use meshdrive_core::content::Content;
 use meshdrive_core::entry::Entry;
 use meshdrive_core::interface::{DriveError, DriveResult, VersionInfo};
 
+use crate::namespace::pacing::MAX_UNPACED_COUNT;
 use crate::namespace::{FileVersion, Namespace, PendingWrite, VersionRetainer};
 
 impl Namespace {
@@ -68,13 +70,30 @@ impl PendingWrite<'_> {
     /// Returns `version` with holders whose receipts are true now. Voters alone may be too few or share a host, and a
     /// holder may have failed since it signed.
     pub(crate) async fn collect_replicas(&self, version: &FileVersion) -> DriveResult<FileVersion> {
+        self.renew_replicas(version, self.lacks_receipts(version).await).await
+    }
+
+    /// Like [`Self::collect_replicas`], for the parts of a transaction. They share the requests that verify receipts.
+    pub(crate) async fn collect_part_replicas(&self, versions: &[FileVersion]) -> DriveResult<Vec<FileVersion>> {
+        if versions.len() <= MAX_UNPACED_COUNT {
+            return try_join_all(versions.iter().map(|version| self.collect_replicas(version))).await;
+        }
+        let results = join_all(versions.iter().map(|version| self.lacks_receipts(version))).await;
+        let renewals = versions.iter().zip(results).map(|(version, result)| self.renew_replicas(version, result));
+        self.namespace.run_paced(Vec::from_iter(renewals)).await
+    }
+
+    async fn lacks_receipts(&self, version: &FileVersion) -> bool {
+        let Some(content) = &version.entry.content else { return false };
+        content.is_held_by_voters() || !self.namespace.copier.verify_receipts(version.file_key, content).await
+    }
+
+    async fn renew_replicas(&self, version: &FileVersion, lacks_receipts: bool) -> DriveResult<FileVersion> {
         let mut version = version.clone();
-        let copier = &self.namespace.copier;
-        if let Some(content) = &version.entry.content
-            && (content.is_held_by_voters() || !copier.verify_receipts(version.file_key, content).await)
+        if let Some(content) = version.entry.content.as_ref().filter(|_| lacks_receipts)
             && !self.is_collected(&version, content).await
         {
-            let copy = copier.confirm_content(&version, self.get_timeout()).await;
+            let copy = self.namespace.copier.confirm_content(&version, self.get_timeout()).await;
             version.entry.content = copy.or(Err(DriveError::OutcomeUnknown))?.content;
         }
         Ok(version)

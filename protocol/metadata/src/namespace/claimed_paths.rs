@@ -123,7 +123,7 @@ impl Namespace {
     }
 
     /// Fails unless a quorum has attested or confirms the claims of all `writes`.
-    pub(crate) async fn check_all_claims(&self, writes: &[PendingWrite<'_>]) -> DriveResult<()> {
+    pub async fn check_all_claims(&self, writes: &[PendingWrite<'_>]) -> DriveResult<()> {
         try_join_all(writes.iter().map(PendingWrite::check_claims)).await.map(drop)
     }
 

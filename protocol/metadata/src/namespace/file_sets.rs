@@ -86,7 +86,7 @@ impl<'a, B> FileSetPlan<'a, B> {
 #[async_trait]
 impl<B: ContentBuilder> TransactionPlan for FileSetPlan<'_, B> {
     async fn build_versions(&mut self, states: &[LogState]) -> DriveResult<Vec<NewVersion>> {
-        let mut versions = Vec::new();
+        let (mut versions, is_paced) = (Vec::new(), states.len() > MAX_UNPACED_COUNT);
         for ((write, builder), state) in self.writes.iter().zip(self.builders.iter_mut()).zip(states) {
             let base = write.check_file_base(state)?;
             let is_deletion = matches!(write.operation, Some(Operation::DeleteFile));
@@ -97,14 +97,18 @@ impl<B: ContentBuilder> TransactionPlan for FileSetPlan<'_, B> {
                     return Ok(write.build_copy(state, original).await?.with_attributes(write.get_attributes()));
                 }
                 let content = builder.build_for_state(base, state).await?;
+                if is_paced {
+                    // Content that names voters is returned while its requests are still in the uplink's queue.
+                    builder.wait_for_receipts().await;
+                }
                 let empty_file = write.namespace.draft_version(state, kind, &write.location.name);
                 Ok(NewVersion { content, ..empty_file }.with_attributes(write.get_attributes()))
             });
         }
         // A copy collects receipts, and so does content whose receipts have aged.
-        match versions.len() <= MAX_UNPACED_COUNT {
-            true => try_join_all(versions).await,
-            false => self.writes[0].namespace.run_paced(versions).await,
+        match is_paced {
+            true => self.writes[0].namespace.run_paced(versions).await,
+            false => try_join_all(versions).await,
         }
     }
 

@@ -59,6 +59,7 @@ pub use self::catalog::Catalog;
 pub use self::commits::{WriteCommit, WriteStep};
 pub use self::confirmed_paths::PathLink;
 pub use self::content::{ContentBuilder, ContentCopier, VersionRetainer};
+pub use self::pacing::MAX_UNPACED_COUNT;
 pub use self::reads::Selection;
 pub use self::resolution::DeepestAncestor;
 pub use self::versions::{FileVersion, LogState, PreparedContent};

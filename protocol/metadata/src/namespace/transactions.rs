@@ -145,17 +145,26 @@ impl Namespace {
         writes: &[PendingWrite<'_>],
         plan: &mut dyn TransactionPlan,
     ) -> Result<Decision, AttemptError> {
-        let mut states = Vec::new();
-        let (path_check, probes) =
-            join(self.check_all_claims(writes), join_all(writes.iter().map(PendingWrite::probe_log))).await;
+        let (path_check, states) = join(self.check_all_claims(writes), Box::pin(self.probe_logs(writes))).await;
         path_check?;
-        for probe in probes {
-            match probe? {
-                Probe::Decided(committed) => return Ok((committed, Vec::new())),
-                Probe::Undecided(state) => states.push(state),
-            }
+        match states {
+            Ok(states) => self.commit_parts(writes, &states, plan).await,
+            Err(result) => Ok((result?, Vec::new())),
         }
-        self.commit_parts(writes, &states, plan).await
+    }
+
+    /// Returns the states of the logs at their quorums, or else the commit of an earlier call or the first error.
+    async fn probe_logs(&self, writes: &[PendingWrite<'_>]) -> Result<Vec<LogState>, DriveResult<Committed>> {
+        let probe_log = async |write: &PendingWrite<'_>| match write.probe_log().await.map_err(Err)? {
+            Probe::Decided(committed) => Err(Ok(committed)),
+            Probe::Undecided(state) => Ok(state),
+        };
+        let mut states = self.run_paced(Vec::from_iter(writes.iter().map(probe_log))).await?;
+        // The probe of a secondary aborts the previous attempt, by filling the slot that this one would name.
+        if self.heads.get_slot(LogId::File(states[0].file_key)) > states[0].head_slot {
+            states[0] = probe_log(&writes[0]).await?;
+        }
+        Ok(states)
     }
 
     /// Commits the successors of `states`: first the intents, and then the primary.
@@ -313,10 +322,10 @@ impl Namespace {
                     .or(Err(DriveError::OutcomeUnknown))
             }))
             .await?;
-        let versions = try_join_all(versions.iter().map(|version| writes[0].collect_replicas(version))).await?;
+        let versions = Box::pin(writes[0].collect_part_replicas(&versions)).await?;
         try_join_all(path_writes.clone().zip(&versions).map(|(write, version)| write.retain_version(version))).await?;
         // A pin's download may have taken long.
-        let versions = try_join_all(versions.iter().map(|version| writes[0].collect_replicas(version))).await?;
+        let versions = Box::pin(writes[0].collect_part_replicas(&versions)).await?;
         let mut saved =
             Vec::from_iter(path_writes.zip(&versions).map(|(write, version)| write.make_version_visible(version)));
         saved.truncate(write_count);
@@ -372,6 +381,17 @@ impl Part<'_> {
         commit.await.map_err(|error| namespace.convert_commit_error(error))
     }
 
+    /// Returns whether `state` is the base and one record without a version, such as the no-op with which a server settles
+    /// an earlier intent. Those of a large transaction would otherwise abort each attempt of the next.
+    ///
+    /// A receipt is usable in two slots. An unconditional write may have requested it before its base was decided.
+    fn may_skip_slot(&self, state: &LogState) -> bool {
+        let get_etag = |state: &LogState| state.current.as_ref().map(FileVersion::get_etag);
+        self.base.head_slot + 1 == state.head_slot
+            && (get_etag(state), state.history_epoch) == (get_etag(self.base), self.base.history_epoch)
+            && (self.new_version.content.receipts.is_empty() || !self.write.is_unconditional())
+    }
+
     fn seal_entry(&self, state: &LogState, request_id: RequestId) -> Result<Entry, AttemptError> {
         let is_intent = request_id != self.write.request_id;
         // Content that names voters has been sent to those only.
@@ -379,6 +399,7 @@ impl Part<'_> {
             state.fast_voters.as_ref().zip(self.base.fast_voters.as_ref()).is_some_and(|(new, old)| new != old);
         // The writes below a moved directory add grants to it, which must not abort the move.
         let has_same_base = state.head_slot == self.base.head_slot
+            || is_intent && self.may_skip_slot(state)
             || is_intent
                 && state.get_version() == self.base.get_version()
                 && state.current.as_ref().is_some_and(|it| it.get_directory_id().is_some());

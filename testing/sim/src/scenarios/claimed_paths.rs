@@ -211,3 +211,29 @@ fn overloaded_saves_into_new_directories_report_no_move() {
     }
     assert!(timeout_count > 0);
 }
+
+#[test]
+fn write_with_the_current_etag_is_saved_by_a_laptop_that_has_missed_the_replacement_of_its_directory() {
+    type Plan = fn(Target) -> Write;
+    let plans: [Plan; 3] =
+        [Write::Replace, |file| Write::Patch(0, file), |file| Write::FileSet(vec![file, Target::new("a/other")])];
+    for plan_write in plans {
+        let simulation = Simulation::new(1);
+        let cluster = start_drive(&simulation, &["a/f", "b/f"]);
+        let [server, laptop] = [SERVER, LAPTOP].map(|peer| create_client(&cluster, peer));
+        simulation.block_on(async {
+            laptop.submit_once(Write::Replace(laptop.read_target("a/f").await)).await.unwrap();
+            simulation.sleep(DEFAULT_TIMEOUT).await;
+            deliver_only(&simulation, |message| {
+                message.destination != LAPTOP || ![Method::POLL, Method::LOOK_UP_FILES].contains(&message.method)
+            });
+            for (from, to) in [("a", "old"), ("b", "a")] {
+                let (source, destination) = (server.read_target(from).await, Target::new(to));
+                server.submit_once(Write::Move { source, destination }).await.unwrap();
+            }
+            let write = laptop.submit_once(plan_write(server.read_target("a/f").await));
+            join(write, simulation.sleep(ROUND_TRIP).map(|()| simulation.clear_message_filter())).await.0.unwrap();
+        });
+        assert_eq!(cluster.checker.take_results().0, None);
+    }
+}

@@ -84,6 +84,11 @@ impl ContentHolder for VoteHolder {
             return result.map_err(|error| HoldError::Failed(error.to_string()));
         }
         if source == ContentSource::Delivery && writer != block_service.environment.peer_id {
+            // A part of a file set may have arrived long before its proposal.
+            let is_remembered = block_service.holder.arrivals.trees.lock().contains_key(&(file_key, root));
+            if !is_remembered && block_service.renew_synced_tree(file_key, root) {
+                return Ok(());
+            }
             let arrival = block_service.holder.arrivals.wait_for_arrival(file_key, root);
             block_service
                 .environment

@@ -48,11 +48,21 @@ const CARRIED_PAGE_DIVISOR: u64 = 100;
 enum Event<'a> {
     Replied(Assignment, Result<ReceiptReply, TransportError>),
     /// The server does not answer pings. Its request goes on, and counts if it succeeds after all.
-    Unresponsive(PeerId, BoxFuture<'a, Event<'a>>),
+    Unresponsive(PendingRequest<'a>),
+    /// The server was only late, so its request is still in transit.
+    Responsive(PendingRequest<'a>),
     /// The server answers pings, but not its request. That goes on beside its repetition.
     Overdue(PeerId, BoxFuture<'a, Event<'a>>),
     Fragment(FragmentEvent),
     RetryDue(PeerId),
+}
+
+/// A request for a receipt that has no reply yet.
+struct PendingRequest<'a> {
+    assignment: Assignment,
+    /// The length of the objects that it carries.
+    length: usize,
+    reply: BoxFuture<'a, Event<'a>>,
 }
 
 struct Receipt {
@@ -76,6 +86,8 @@ pub struct ReceiptCollector<'a> {
     in_transit: BTreeSet<PeerId>,
     /// Servers that are unresponsive or failed recently.
     excluded: BTreeSet<PeerId>,
+    /// The servers that are excluded only for a late ping, and have not replied since.
+    silent_servers: BTreeSet<PeerId>,
     /// How often a server could not obtain the objects. After a few, no attempt extends the deadline.
     stall_count: usize,
     exclusion_count: usize,
@@ -121,6 +133,7 @@ impl<'a> ReceiptCollector<'a> {
             requested: Placement::default(),
             in_transit: BTreeSet::new(),
             excluded: BTreeSet::new(),
+            silent_servers: BTreeSet::new(),
             stall_count: 0,
             exclusion_count: 0,
             fragment_progress: FragmentProgress::default(),
@@ -296,10 +309,8 @@ impl<'a> ReceiptCollector<'a> {
         match event {
             Event::Replied(assignment, Ok(reply)) => self.handle_reply(assignment, reply),
             Event::Replied(assignment, Err(error)) => self.handle_failure(assignment.peer, error.to_string()),
-            Event::Unresponsive(peer, reply) => {
-                self.exclude_server(peer);
-                self.events.push(reply);
-            }
+            Event::Unresponsive(request) => self.handle_silence(request),
+            Event::Responsive(request) => self.resume_request(request),
             Event::Overdue(peer, reply) => {
                 if self.receipts.iter().all(|receipt| receipt.holder.peer != peer) {
                     self.requested.remove_peer(peer);
@@ -313,7 +324,41 @@ impl<'a> ReceiptCollector<'a> {
         }
     }
 
+    /// Replaces the server of `request` until it answers again.
+    fn handle_silence(&mut self, mut request: PendingRequest<'a>) {
+        let (block_service, peer) = (self.block_service, request.assignment.peer);
+        let is_first_cause = !self.excluded.contains(&peer) || self.silent_servers.contains(&peer);
+        self.exclude_server(peer);
+        self.silent_servers.extend(is_first_cause.then_some(peer));
+        self.events.push(Box::pin(async move {
+            match select(&mut request.reply, pin!(block_service.wait_until_responsive(peer))).await {
+                Either::Left((event, _)) => event,
+                Either::Right(_) => Event::Responsive(request),
+            }
+        }));
+    }
+
+    /// Undoes [`Self::handle_silence`]. When this peer's uplink has a queue, all servers are late at once.
+    fn resume_request(&mut self, request: PendingRequest<'a>) {
+        let Assignment { peer, stripes } = request.assignment;
+        if !self.readmit_server(peer) {
+            return self.events.push(request.reply);
+        }
+        self.placement.add_stripes(peer, stripes);
+        self.requested.add_stripes(peer, stripes);
+        self.in_transit.extend((request.length > 0).then_some(peer));
+        self.watch_request(request);
+    }
+
+    /// Returns whether `peer`, which has answered, was excluded only for its silence. That then counts as no failure.
+    fn readmit_server(&mut self, peer: PeerId) -> bool {
+        let was_silent = self.silent_servers.remove(&peer) && self.excluded.remove(&peer);
+        self.exclusion_count = self.exclusion_count.saturating_sub(usize::from(was_silent));
+        was_silent
+    }
+
     fn handle_reply(&mut self, Assignment { peer, stripes }: Assignment, reply: ReceiptReply) {
+        self.readmit_server(peer);
         if self.in_transit.remove(&peer) && self.exclusion_count <= SPARE_COUNT {
             self.extend_deadline();
         }
@@ -379,6 +424,7 @@ impl<'a> ReceiptCollector<'a> {
         // A server that is leaving the drive says nothing about this peer's link.
         self.exclusion_count +=
             usize::from(self.excluded.insert(peer) && self.block_service.get_topology().accepts_replicas(peer));
+        self.silent_servers.remove(&peer);
         self.in_transit.remove(&peer);
         self.placement.remove_peer(peer);
         self.requested.remove_peer(peer);
@@ -428,10 +474,7 @@ impl<'a> ReceiptCollector<'a> {
     }
 
     fn send_request(&mut self, assignment: Assignment, request: ReceiptRequest) {
-        let (block_service, tolerance, peer) = (self.block_service, self.get_tolerance(), assignment.peer);
-        let transfer_time = Duration::from_secs_f64(sum_lengths(&request.objects) as f64 / SLOWEST_BYTES_PER_SECOND);
-        let transit =
-            (!request.objects.is_empty()).then(|| block_service.memory_budget.upload_progress.track_transit());
+        let (peer, length) = (assignment.peer, sum_lengths(&request.objects));
         let (caller, timeout) =
             (self.upload.block_service.clone(), self.upload.options.timeout + self.get_transit_allowance());
         let record_acknowledgement = self.delivery.prepare_acknowledgement(assignment);
@@ -443,17 +486,28 @@ impl<'a> ReceiptCollector<'a> {
             result
         };
         let reply = self.start_call(peer, call).map(move |result| Event::Replied(assignment, result)).boxed();
+        self.watch_request(PendingRequest { assignment, length, reply });
+    }
+
+    /// Makes an event of the reply to `request`, or of the first sign that none will come soon.
+    fn watch_request(&mut self, PendingRequest { assignment, length, reply }: PendingRequest<'a>) {
+        let (block_service, tolerance, peer) = (self.block_service, self.get_tolerance(), assignment.peer);
+        let transfer_time = Duration::from_secs_f64(length as f64 / SLOWEST_BYTES_PER_SECOND);
+        let transit = (length > 0).then(|| block_service.memory_budget.upload_progress.track_transit());
         self.events.push(Box::pin(async move {
             let _transit = transit;
             let overdue = pin!(async {
                 block_service.environment.sleep(RESEND_DELAY + transfer_time).await;
+                block_service.environment.sleep(block_service.get_congestion_delay()).await;
                 while block_service.get_uplink_state().is_busy {
                     block_service.environment.sleep(RESEND_DELAY).await;
                 }
             });
             match select(reply, select(pin!(block_service.wait_until_unresponsive(peer, tolerance)), overdue)).await {
                 Either::Left((event, _)) => event,
-                Either::Right((Either::Left(_), reply)) => Event::Unresponsive(peer, reply),
+                Either::Right((Either::Left(_), reply)) => {
+                    Event::Unresponsive(PendingRequest { assignment, length, reply })
+                }
                 Either::Right((Either::Right(_), reply)) => Event::Overdue(peer, reply),
             }
         }));

@@ -10,7 +10,7 @@ use meshdrive_core::certificate::CertifiedRecord;
 use meshdrive_core::environment::Environment;
 use meshdrive_core::ids::{Ballot, PeerId, RequestId, Slot, Version};
 use meshdrive_core::link::LinkClaim;
-use meshdrive_core::record::{LogId, Record};
+use meshdrive_core::record::{LogId, Record, RecordKind};
 use meshdrive_core::roster::FAST_QUORUM_SIZE;
 
 use super::Proposer;
@@ -38,6 +38,8 @@ const MAX_EXCLUSIVE_PERIOD_DOUBLINGS: u32 = 4;
 const MIN_ALIGNMENT_DELAY: Duration = Duration::from_millis(10);
 /// Scheduling and disk syncs separate the votes of a round by this much, however short the round trip is.
 const MIN_VOTE_SPREAD: Duration = Duration::from_millis(10);
+/// With a longer queueing delay, this peer's uplink or the acceptors have no capacity for redundant copies of a record.
+const MAX_UNCONGESTED_DELAY: Duration = Duration::from_millis(250);
 
 /// One ballot of this peer. Dropping it before it has a certificate lets the next ballot begin at the acceptors.
 pub struct BallotGuard<'a> {
@@ -221,6 +223,9 @@ impl Proposer {
             let is_slow_site = !topology.is_well_connected(self.environment.peer_id);
             acceptors.retain(|&acceptor| !(is_fast && is_slow_site) || topology.is_local(acceptor));
             acceptors.retain(|_| !(is_fast && head.signed.signature.has_proof()));
+            // No reader waits for an intent, and a file set has up to 63.
+            let is_congested = self.get_queueing_delay() > MAX_UNCONGESTED_DELAY;
+            acceptors.retain(|_| !(is_fast && is_congested && matches!(head.kind, RecordKind::Intent(_))));
             self.announce_record(head, &acceptors).await?;
         }
         // A head from a lower ballot got its votes before the promises, so they report every request up to it.
@@ -235,6 +240,11 @@ impl Proposer {
             return Err(Rejection::Outdated);
         }
         Ok(Prepared { ballot_guard, view, is_promised, is_assembled, late_assembly, control_head })
+    }
+
+    /// Returns how much longer than a round trip the recent rounds of this peer have taken.
+    pub fn get_queueing_delay(&self) -> Duration {
+        self.client.queueing_delay.get_average()
     }
 
     fn predates_epoch(&self, record: &Record, group: &Group) -> bool {
