@@ -19,4 +19,4 @@ A writer knows the generation in which it commits, so no clock or liveness is in
 
 **Cost.** None in a home that has never moved. A save that spans the move waits until the new site has fetched it. A copy into the home from holders at a former site waits likewise.
 
-**Test.** `save_that_spans_the_move_of_its_home_does_not_rest_on_the_former_site`, with a mutation.
+**Test.** `save_that_spans_the_move_of_its_home_does_not_rest_on_the_former_site`, with a mutation that removes the rule. It still passes without the check in `verify_receipts` alone, so no test shows that this second check is needed.

@@ -40,6 +40,7 @@ holder, with one message for each server and page, and so does the first append 
 **What remains.** If 3 keepers that the record does not name lose their disks and restart at once, or are removed, a peer lists the file as available until one of its reads has failed. `status` and `recover` report it.
 The holders in a moved file's record still copy their shares back after its first change, in the background. Only a streamed change waits for that.
 
-**Tests.** In `testing/sim/src/scenarios/surplus.rs`: `file_whose_recorded_holders_have_released_their_shares_is_appended_to_and_moved`,
+**Tests.** In `testing/sim/src/scenarios/surplus.rs`: `server_fetches_a_share_that_other_servers_retain_only_for_another_file`,
 `released_copy_makes_no_version_available_whose_keepers_are_unreachable` and `failed_read_ends_the_trust_in_released_copies_whose_keepers_have_lost_their_disks`, each with a mutation, and
-`change_of_a_large_file_does_not_wait_until_released_shares_are_copied_back`.
+`change_of_a_large_file_does_not_wait_until_released_shares_are_copied_back`. Each failed without its part of the fix.
+`file_whose_recorded_holders_have_released_their_shares_is_appended_to_and_moved` passed without the search for objects. In its drive of 4 sites, a holder probably finds a keeper by the search of its own site.

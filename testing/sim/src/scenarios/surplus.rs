@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use futures::TryStreamExt;
+use meshdrive_blocks::transfer::Placement;
 use meshdrive_core::content::{Availability, Content, Holder, StripeSet, TreeRoot};
 use meshdrive_core::ids::FileKey;
 use meshdrive_core::interface::{ReadOptions, RemovalRequest, SettingsChange};
@@ -229,6 +230,22 @@ fn file_whose_recorded_holders_have_released_their_shares_is_appended_to_and_mov
         assert_eq!(read_file(&simulation, &cluster, destination), Ok(20_000 + length));
         schedule.check_copies().unwrap();
     }
+}
+
+/// The holder of a renamed file is in this state.
+#[test]
+fn server_fetches_a_share_that_other_servers_retain_only_for_another_file() {
+    let simulation = Simulation::new(1);
+    let (cluster, schedule) = start_without_caches(&simulation, 12, 4);
+    let (_, tree @ (file_key, root)) = save_moved_file(&simulation, &cluster, &schedule);
+    // A search of its own site would find a keeper.
+    let (topology, keepers) = (cluster.plan.topology, schedule.list_holders(tree));
+    let is_remote = |&server: &PeerId| keepers.iter().all(|&it| topology.get_site(it) != topology.get_site(server));
+    let server = topology.list_servers().into_iter().find(is_remote).unwrap();
+    let (holders, other_key) = (get_content(&cluster, file_key).holders, FileKey::from_bytes([1; 32]));
+    let (server, sources) = (cluster.get_services(server).unwrap(), Placement::from_holders(&holders));
+    let acquisition = server.block_service.acquire_reference(other_key, root, StripeSet::ALL, sources, DEFAULT_TIMEOUT);
+    assert_rule(simulation.block_on(acquisition).is_ok(), Rule::ReleasesKeepReplicas, "no keeper is found");
 }
 
 #[test]
