@@ -29,6 +29,8 @@ The queue of 64 KB overflowed, and the transport kept it full with hedges, pings
 | The window, the collector and the announcements | 22 of 23 passed. One stayed congested for 200 s. | 1.18 to 2.50 MB | 815 in that one |
 | Also the shared delay | 12 of 12 | 1.06 to 1.30 MB | 20 |
 
+The last build then passed 200 of 200 model-run runs of the unchanged script, 12 at a time on the loaded machine.
+
 **What remains.** The link is busy throughout, so the time is the bytes. One run had 432 KB of content in 5 copies, 229 KB of proposals to 5 acceptors, 151 KB of certificates, 112 KB of other
 messages and 246 KB of QUIC. The 5 s of one copy need a server that forwards content and proposals, which a laptop uses for content only on an uplink that it has measured. Loopback counts as a LAN.
 
