@@ -1,5 +1,6 @@
 //! Closed volumes on servers that lack their keys.
 
+mod catalogs;
 mod guests;
 mod secrecy;
 

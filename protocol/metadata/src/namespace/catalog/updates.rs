@@ -72,7 +72,7 @@ impl Catalog {
             let row_count = logs.iter().map(|log| log.queued.row_keys.len()).sum();
             after = logs.last().and_then(|log| log.queued.row_keys.last().cloned());
             let cut_result = self.apply_logs(&self.discard_closed_logs(logs), timeout).await;
-            result = result.and_then(|cut_count| cut_result.map(|()| cut_count + 1));
+            result = result.and_then(|cut_count| cut_result.map(|_| cut_count + 1));
             if row_count < MAX_CUT_LENGTH {
                 return result;
             }
@@ -94,8 +94,12 @@ impl Catalog {
         logs
     }
 
-    /// `logs` are in ascending order.
-    pub(super) async fn apply_logs(&self, logs: &[ChangedLog], timeout: Duration) -> DriveResult<()> {
+    /// `logs` are in ascending order. Returns the other parts of the transactions of the versions that it has added.
+    pub(super) async fn apply_logs(
+        &self,
+        logs: &[ChangedLog],
+        timeout: Duration,
+    ) -> DriveResult<Vec<(FileKey, Version)>> {
         // Each page is under its key, with a flag that says whether it has changed.
         let mut pages = BTreeMap::<FileKey, (BTreeMap<NameHash, Item>, bool)>::new();
         let mut folds = Vec::new();
@@ -111,9 +115,12 @@ impl Catalog {
             folds.push(fold.map(move |result| (log, page_key, result)).boxed());
         }
         let results: Vec<_> = stream::iter(folds).buffer_unordered(MAX_CONCURRENT_HISTORIES).collect().await;
-        let (mut batch, mut outcome) = (WriteBatch::default(), Ok(()));
+        let (mut batch, mut outcome) = (WriteBatch::default(), Ok(Vec::new()));
         for (log, page_key, result) in results {
-            let Ok((item, rows)) = result.inspect_err(|error| outcome = Err(error.clone())) else { continue };
+            let Ok((item, rows, parts)) = result.inspect_err(|error| outcome = Err(error.clone())) else { continue };
+            if let Ok(other_parts) = &mut outcome {
+                other_parts.extend(parts);
+            }
             let (items, is_changed) = pages.entry(page_key).or_default();
             let (replaced, mut snapshots) = (items.remove(&log.file_key.name_hash), self.snapshots.lock());
             if log.queued.change.is_reset && replaced.is_some() {

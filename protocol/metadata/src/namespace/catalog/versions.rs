@@ -50,14 +50,15 @@ impl Catalog {
         rows.iter().map(|(_, value)| self.open_value(value)).collect()
     }
 
-    /// Returns the successor of `item` for the state of `log`, and the changes of the log's other rows.
+    /// Returns the successor of `item` for the state of `log`, the changes of the log's other rows, and the other parts
+    /// of the added versions' transactions.
     pub(super) async fn fold_versions(
         &self,
         log: &ChangedLog,
         mut item: Option<Item>,
         timeout: Duration,
-    ) -> DriveResult<(Option<Item>, WriteBatch)> {
-        let (file_key, mut batch) = (log.file_key, WriteBatch::default());
+    ) -> DriveResult<(Option<Item>, WriteBatch, Vec<(FileKey, Version)>)> {
+        let (file_key, mut batch, mut other_parts) = (log.file_key, WriteBatch::default(), Vec::new());
         let entries = log.queued.change.entries.iter().chain(&log.entry);
         let entries = BTreeMap::from_iter(entries.map(|entry| (entry.version, entry)));
         let newest_version = log.entry.as_ref().map_or(0, |entry| entry.version);
@@ -99,11 +100,12 @@ impl Catalog {
                 let save = SaveRow { author: version.entry.author, moved_to };
                 batch.put(SAVE_TIMES, encode_time_key(file_key, row.saved_ns, row.version), &save);
                 self.put_sealed(VERSIONS, encode_version_key(file_key, row.version), &row, &mut batch);
+                other_parts.extend(version.entry.transaction.into_iter().flat_map(|it| it.other_parts));
                 last_row = Some(row);
             }
             next_version = last_version + 1;
         }
-        Ok((item, batch))
+        Ok((item, batch, other_parts))
     }
 
     pub(super) fn delete_rows(&self, file_key: FileKey, versions: RangeInclusive<Version>, batch: &mut WriteBatch) {
