@@ -210,7 +210,7 @@ impl Membership {
         let is_pending = || self.roster.list_undone_changes().contains(change);
         let build_change = |roster: &Roster| match change.revocation.clone() {
             _ if !is_pending() => Ok(None),
-            Revocation::Member(_) | Revocation::Peer(_) => Ok(None),
+            Revocation::Member(_) | Revocation::Peer(_) | Revocation::ClosedVolume(_) => Ok(None),
             Revocation::Role(member, role) => self.plan_role_change(roster, member, role),
             Revocation::Ticket(terms) => Ok(Some(RosterChange::ChangeTickets {
                 issued: None,
@@ -251,6 +251,9 @@ impl Membership {
                     ("purge", format!("version {version} of the file with ID {file_key}"))
                 }
                 Revocation::Access(change) => describe_access_change(&roster, change),
+                // Only an admin may see the names of all closed volumes.
+                Revocation::ClosedVolume(_) if self.check_admin(&roster).is_err() => return None,
+                Revocation::ClosedVolume(path) => ("create_volume", format!("{path}, with an access list")),
             };
             Some(UndoneChangeInfo { action: action.to_owned(), detail, automatic: change.is_automatic(&roster) })
         };

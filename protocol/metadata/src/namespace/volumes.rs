@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use meshdrive_consensus::paxos::{BuildContext, CommitError};
 use meshdrive_core::entry::EntryKind;
-use meshdrive_core::ids::FileKey;
+use meshdrive_core::ids::{FileKey, ShardId};
 use meshdrive_core::interface::{DriveError, DriveResult, WriteOptions};
 use meshdrive_core::path::DrivePath;
 use meshdrive_core::record::LogId;
@@ -79,8 +79,20 @@ impl Namespace {
         self.metadata_reader.send_volume_root(&volume, timeout).await.map_err(convert_read_error)
     }
 
-    /// Refuses a write to the root entry of a volume, or into a deleted volume.
+    /// Refuses a write to the root entry of a volume, into a deleted volume, or under the name of an undone closed one.
     pub(crate) async fn check_volume_write(&self, path: &DrivePath, timeout: Duration) -> DriveResult<()> {
+        if self.roster.find_undone_closed_volume(path).is_some() {
+            if !self.metadata_reader.context.is_cut_off(ShardId::ROSTER) {
+                // Its new row may not have arrived yet. Without a quorum the local roster decides.
+                _ = self.consensus.reader.read_latest(LogId::Roster, timeout).await;
+            }
+            if let Some(volume) = self.roster.find_undone_closed_volume(path) {
+                return Err(DriveError::Forbidden(format!(
+                    "a restore has undone the closed volume {:?}, which an admin must create again",
+                    volume.as_str()
+                )));
+            }
+        }
         if let Some(Volume { name, is_deleted: true, .. }) = self.find_volume(path) {
             return Err(DriveError::InvalidRequest(format!(
                 "{name:?} is the reserved name of a deleted volume. `meshdrive get -r --at TIME` fetches its former files"

@@ -10,12 +10,15 @@ use meshdrive_core::codec::{hash_value, truncate_hash};
 use meshdrive_core::content::TreeRoot;
 use meshdrive_core::environment::Table;
 use meshdrive_core::ids::{FileKey, MemberId, PublicKey, RequestId, RosterVersion, Version};
+use meshdrive_core::path::DrivePath;
 use meshdrive_core::roster::{Peer, PeerKind, Role, Roster};
+use meshdrive_core::volumes::Volume;
 use serde::Serialize;
 
 use super::RosterStore;
 use crate::change::RosterChange;
 use crate::change::access::AccessChange;
+use crate::change::volumes::VolumeChange;
 use crate::error::{RosterError, require};
 use crate::removal::Removal;
 use crate::roles::get_current_role;
@@ -45,6 +48,8 @@ pub enum Revocation {
     Purge(FileKey, TreeRoot, Version),
     /// Less access to a volume that both branches have, or an earlier expiry.
     Access(AccessChange),
+    /// The creation of a closed volume at this path, which takes that name from everyone who is not in its list.
+    ClosedVolume(DrivePath),
 }
 
 /// A revocation that the drive's roster log lacks.
@@ -74,12 +79,16 @@ impl UndoneChange {
     /// Returns whether an admin's peer repeats this change without being asked.
     ///
     /// Retired servers and a former admin could sign a branch of their own, so its writer must still be an admin. The
-    /// removal of a server is left to an admin, because the restored drive may depend on that server.
+    /// removal of a server is left to an admin, because the restored drive may depend on that server. So is a closed
+    /// volume, whose list may name members, groups and sites that only its branch has.
     pub fn is_automatic(&self, roster: &Roster) -> bool {
         let writer = roster.iterate_peers().find(|peer| peer.public_key == self.writer);
         let is_admin = writer.is_some_and(|peer| roster.get_role_at(peer.id, roster.version) == Some(Role::Admin));
-        matches!(self.revocation, Revocation::Ticket(_))
-            || is_admin && self.list_removed_peers(roster).iter().all(|peer| peer.kind == PeerKind::Laptop)
+        match self.revocation {
+            Revocation::Ticket(_) => true,
+            Revocation::ClosedVolume(_) => false,
+            _ => is_admin && self.list_removed_peers(roster).iter().all(|peer| peer.kind == PeerKind::Laptop),
+        }
     }
 
     fn is_in_effect(&self, log: &LogState) -> bool {
@@ -98,6 +107,7 @@ impl UndoneChange {
             }
             &Revocation::Purge(file_key, root, version) => roster.is_purged(file_key, root, version),
             Revocation::Access(change) => !change.is_revocation(roster),
+            Revocation::ClosedVolume(path) => roster.find_path_volume(path).is_some_and(Volume::is_closed),
         }
     }
 }
@@ -133,6 +143,14 @@ impl RosterStore {
                     Revocation::Access(SetEntry(.., None) | SetGroupMember(..) | SetTrustedSites(..))
                 )
                 || change.list_removed_peers(&self.get_roster()).iter().any(|peer| peer.kind == PeerKind::Laptop)
+        })
+    }
+
+    /// Returns the undone closed volume that `path` is in or names, until an admin has created it again or dismissed it.
+    pub fn find_undone_closed_volume(&self, path: &DrivePath) -> Option<DrivePath> {
+        self.list_undone_changes().into_iter().find_map(|change| match change.revocation {
+            Revocation::ClosedVolume(volume) => path.starts_with(&volume).then_some(volume),
+            _ => None,
         })
     }
 
@@ -230,6 +248,19 @@ impl RosterStore {
                 RosterChange::ChangeAccess(change, _) => {
                     changes.retain(|it| !matches!(&it.revocation, Revocation::Access(other) if change.replaces(other)));
                     Vec::from_iter(change.is_revocation(&fork).then(|| Revocation::Access(change.clone())))
+                }
+                RosterChange::ChangeVolume(change) => {
+                    let volume = match *change {
+                        VolumeChange::Create { .. } => roster.volumes.list_rows().last(),
+                        VolumeChange::Delete(id) | VolumeChange::Undelete(id) => roster.get_volume(id),
+                        VolumeChange::MoveHome(..) | VolumeChange::SetQuota(..) => None,
+                    };
+                    let Some(volume) = volume.filter(|it| it.is_closed() && it.created_at > fork.version) else {
+                        continue;
+                    };
+                    let revocation = volume.name.parse().ok().map(Revocation::ClosedVolume);
+                    changes.retain(|change| Some(&change.revocation) != revocation.as_ref());
+                    Vec::from_iter(revocation.filter(|_| !volume.is_deleted))
                 }
                 RosterChange::Enrol(enrolment) => {
                     used_tickets.push((enrolment.request.peer.public_key, enrolment.request.ticket.terms.clone()));

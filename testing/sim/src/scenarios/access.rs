@@ -3,6 +3,7 @@
 mod catalogs;
 mod guests;
 mod secrecy;
+mod undone_volumes;
 
 use meshdrive_core::access::AccessLevel::{self, Read, Write};
 use meshdrive_core::interface::{
