@@ -13,7 +13,8 @@ quorum attempt then met the lease. And it dropped it after any error of its copy
 a `.shp` only on a quorum's state, and after a failed copy only if all servers lack the content. The callers are `commit_part` (saves, copies, deletions) and `commit_with_main_parts` (moves, file sets).
 
 **Options.** An intent in the log of a missing `.shp` would make the check atomic with the commit. But an intent needs a version, so each lone `.dbf` would leave a deleted `.shp` in histories.
-A record without a version changes the signed format. So a gap remains: a `.shp` that is created or leased between the probe and the commit, about one round trip, does not stop that call.
+A record without a version changes the signed format. So a gap remains: a `.shp` that is created or leased between the probe and the commit, normally one round trip, does not stop that call.
+`lease_of_a_new_main_part_excludes_a_part_whose_commit_has_begun` shows that, and is expected to fail.
 
 **Cost.** One quorum read, one round trip, for a file with a part's extension and no `.shp`. While the content of a `.shp` is unreachable but not lost, changes of its parts are `unavailable`.
 

@@ -189,3 +189,25 @@ fn part_is_not_saved_alone_while_the_receipts_of_the_main_part_time_out() -> Dri
         Ok(())
     })
 }
+
+#[test]
+#[should_panic(expected = "the part is saved despite the lease")]
+fn lease_of_a_new_main_part_excludes_a_part_whose_commit_has_begun() {
+    let simulation = Simulation::new(1);
+    let cluster = start_cluster(&simulation);
+    let [holder, colleague] = [SERVER, LAPTOP].map(|peer| cluster.get_services(peer).unwrap());
+    simulation.block_on(save_file(&colleague, "job/notes", build_options(None))).unwrap();
+    simulation.run_for(DEFAULT_TIMEOUT);
+    deliver_only(&simulation, |message| {
+        message.source != LAPTOP || ![Method::FAST_ACCEPT, Method::PREPARE].contains(&message.method)
+    });
+    let acquire_lease = async {
+        simulation.sleep(ROUND_TRIP * 10).await;
+        let main = save_file(&holder, "job/a.shp", build_options(None)).await.unwrap();
+        holder.acquire_lease(&main.path, DEFAULT_TIMEOUT * 6, WriteOptions::default()).await.unwrap();
+        simulation.clear_message_filter();
+    };
+    let save_part = save_file(&colleague, "job/a.prj", build_options(None));
+    let (result, ()) = simulation.block_on(futures::future::join(save_part, acquire_lease));
+    assert!(result.is_err(), "the part is saved despite the lease");
+}
