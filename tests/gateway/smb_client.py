@@ -31,6 +31,7 @@ SHARED_LOCK, EXCLUSIVE_LOCK, UNLOCK = 0x11, 0x12, 0x04
 READ_ONLY, HIDDEN, ARCHIVE = 0x1, 0x2, 0x20
 SUCCESS, SHARING_VIOLATION, LOCK_NOT_GRANTED, ACCESS_DENIED = 0, 0xC0000043, 0xC0000055, 0xC0000022
 NAME_NOT_FOUND, DISK_FULL, LOGON_FAILURE, WRITE_PROTECTED = 0xC0000034, 0xC000007F, 0xC000006D, 0xC00000A2
+NAME_COLLISION = 0xC0000035
 # File names, directory names, attributes, sizes and times of the last write.
 EXPLORER_FILTER = 0x1F
 REQUEST_BYTES = 1 << 16
@@ -129,8 +130,9 @@ class SmbClient:
     def delete_file(self, path: str) -> None:
         self.open_handle(path, DELETE, options=DELETE_ON_CLOSE).close()
 
-    def rename_file(self, path: str, new_path: str) -> None:
+    def rename_file(self, path: str, new_path: str, may_replace: bool = False) -> None:
         information = FileRenameInformation()
+        information["replace_if_exists"] = may_replace
         information["file_name"] = new_path.replace("/", "\\")
         with self.open_file(path, DELETE) as handle:
             set_information(handle, information)

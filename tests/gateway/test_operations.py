@@ -6,6 +6,7 @@ import signal
 import subprocess
 from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
+from uuid import uuid4
 
 import pytest
 from cli_harness import SERVER_NAMES, Drive, is_mounted, wait_until
@@ -114,6 +115,63 @@ def test_saves_that_fail_in_an_outage_are_retried(drive: Drive, perth: Gateway, 
     assert len(drive.ana.list_names(job)) == len(paths)
     for client in clients:
         client.disconnect()
+
+
+@pytest.mark.parametrize(
+    ("option", "refusing_value", "admitting_value"), [("--quota", "4KiB", "none"), ("--read-only", "true", "false")]
+)
+def test_refused_flush_is_retried(
+    drive: Drive, perth: Gateway, eva: SmbClient, option: str, refusing_value: str, admitting_value: str
+) -> None:
+    volume, content = option.removeprefix("--"), "2" * 10_000
+    drive.run_on_peer("perth-1", "volume", "create", volume, check=True)
+    wait_until(lambda: eva.try_open(volume) == SUCCESS, "the volume exists", TIMEOUT_SECONDS)
+    eva.write_file(f"{volume}/plan.dwg", b"1")
+    handle = eva.open_handle(f"{volume}/plan.dwg", READ | WRITE)
+    handle.write(content.encode())
+    drive.run_on_peer("perth-1", "volume", "set", volume, option, refusing_value, check=True)
+
+    def is_refusing() -> bool:
+        return perth.run_command("run", "eva", "put", "-", f"{volume}/probe-{uuid4()}", input=content).returncode in (5, 6)
+
+    wait_until(is_refusing, "eva's peer refuses saves", TIMEOUT_SECONDS)
+    log_length = len(perth.log_path.read_text())
+    handle.flush()
+    get_status(handle.close)
+    assert perth.get_user_statuses()["eva"]["unsaved_edit_count"] == 1
+    wait_until(lambda: "remains unsaved" in perth.log_path.read_text()[log_length:], "a retry fails", TIMEOUT_SECONDS)
+    drive.run_on_peer("perth-1", "volume", "set", volume, option, admitting_value, check=True)
+    wait_until(
+        lambda: perth.get_user_statuses()["eva"]["unsaved_edit_count"] == 0, "the edit is saved", TIMEOUT_SECONDS
+    )
+    assert drive.ana.read_file(f"{volume}/plan.dwg") == content
+
+
+def test_flushed_and_closed_parts_of_a_shapefile_outlast_the_mount(
+    drive: Drive, perth: Gateway, clients: dict[str, SmbClient], job: str
+) -> None:
+    finn, paths = clients["finn"], [f"{job}/sites.{extension}" for extension in ("shp", "shx", "dbf")]
+    for content in (b"first", b"later"):
+        handles = [finn.open_handle(path, READ | WRITE, OVERWRITE) for path in paths]
+        for handle, path in zip(handles, paths):
+            handle.write(content + path.encode())
+        handles[0].flush()
+        handles[1].flush()
+        handles[2].close()
+        assert perth.get_user_statuses()["finn"]["unsaved_edit_count"] == 0
+        if content == b"first":
+            handles[0].close()
+            handles[1].close()
+    process_id = perth.find_process_id("the mount of finn")
+    os.kill(process_id, signal.SIGKILL)
+    wait_until(lambda: perth.find_process_id("the mount of finn") != process_id, "it is started again", TIMEOUT_SECONDS)
+    perth.wait_until_ready()
+    assert [drive.ana.read_file(path) for path in paths] == [f"first{path}" for path in paths]
+    edits = [json.loads(line) for line in perth.run_command("run", "finn", "unsaved").stdout.splitlines()]
+    assert sorted(edit["path"] for edit in edits) == sorted(paths)
+    for edit in edits:
+        assert perth.run_command("run", "finn", "unsaved", "export", edit["id"], "-").stdout == f"later{edit['path']}"
+    perth.run_command("run", "finn", "unsaved", "discard", edits[0]["id"])
 
 
 @pytest.mark.parametrize("process", ["the mount of eva", "the peer of eva", "smbd"], ids=["mount", "peer", "smbd"])

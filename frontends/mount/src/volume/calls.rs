@@ -10,6 +10,7 @@ use meshdrive_core::interface::Consistency;
 use meshdrive_core::path::DrivePath;
 use rustix::fs::OFlags;
 
+use super::renaming::TargetRule;
 use super::{AttributeChanges, RenameGuard, Volume};
 use crate::error::{MountError, MountResult};
 use crate::inodes::Inode;
@@ -58,6 +59,9 @@ impl Volume {
 
     pub async fn handle_lookup(&self, thread_id: u32, parent: INodeNo, name: &OsStr) -> Result<Arc<Inode>> {
         let result = self.look_up_child(thread_id, parent, name).await;
+        if self.is_gateway() {
+            self.record_gateway_lookup(thread_id, self.get_child_path(parent, name)?, result.is_ok());
+        }
         let inode = self.record_read_result(thread_id, result).await?;
         self.creations.wait_for_acquisition(thread_id, inode.number).await;
         if !inode.is_directory() {
@@ -158,6 +162,13 @@ impl Volume {
         }
         let source_path = self.get_child_path(parent, name)?;
         let is_file = self.inodes.lock().find_entry(&source_path).is_some_and(|source| !source.is_directory());
+        let target_rule = match may_replace {
+            false => TargetRule::Refuse,
+            true if is_file && self.is_unexpected_target(thread_id, &self.get_child_path(new_parent, new_name)?) => {
+                TargetRule::ExpectNone
+            }
+            true => TargetRule::Replace,
+        };
         if !is_file {
             // This can take long, so it precedes the lock that makes all other changes wait.
             let (caller, path) =
@@ -188,11 +199,11 @@ impl Volume {
             }) {
                 return Err(Errno::ESTALE.into());
             }
-            let rename = self.rename_entry(thread_id, from, (&directories[1], to), may_replace);
+            let rename = self.rename_entry(thread_id, from, (&directories[1], to), target_rule);
             self.run_change(&paths, rename).await.map(|()| source)
         };
         let result = self.run_in_directories(&directories, rename).await;
-        if let Some(error) = result.as_ref().err().filter(|_| may_replace) {
+        if let Some(error) = result.as_ref().err().filter(|_| target_rule == TargetRule::Replace) {
             self.keep_renamed_file(thread_id, &get_paths()?, error).await?;
         }
         let source = result?;

@@ -180,11 +180,13 @@ impl Volume {
     }
 
     /// A unit of several files is saved by the call that completes its state, and not by the `fsync` of one of them.
+    /// A gateway stores the part on its disk.
     pub async fn sync_file(&self, file: &OpenFile) -> MountResult<()> {
         if file.inode.is_sidecar() {
             return Ok(());
         }
         if file.inode.is_edited_part() {
+            self.store_flushed_part(&file.inode).await?;
             return self.check_edit(&file.inode).await;
         }
         self.save_deferred_attributes(&file.inode).await?;

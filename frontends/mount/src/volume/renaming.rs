@@ -25,6 +25,16 @@ use crate::processes::Caller;
 /// Each attempt to acquire the exclusive rename lock has a timeout that is longer by this than the previous one.
 const LOCK_TIMEOUT_STEP: Duration = Duration::from_millis(200);
 
+/// What a rename does if its target exists.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum TargetRule {
+    Replace,
+    /// It fails with `EEXIST`, as for `RENAME_NOREPLACE`.
+    Refuse,
+    /// It fails with `EEXIST`, and is otherwise a plain `rename`, which may add a part to the edit of a shapefile.
+    ExpectNone,
+}
+
 impl Volume {
     /// Acquires the rename lock exclusively. A queued request blocks all other changes, so it leaves the queue at
     /// intervals while a slow call holds the lock.
@@ -45,7 +55,7 @@ impl Volume {
         thread_id: u32,
         from: DrivePath,
         (new_parent, to): (&Inode, DrivePath),
-        may_replace: bool,
+        target_rule: TargetRule,
     ) -> MountResult<()> {
         self.resolve_edit(&from).await?;
         self.remove_first_serial_numbers(&from);
@@ -57,7 +67,11 @@ impl Volume {
         if !is_respelling && to.starts_with(&from) {
             return Err(Errno::EINVAL.into());
         }
-        let target = if may_replace && !is_respelling { self.find_target(thread_id, &to).await } else { None };
+        let (is_plain, may_replace) = (target_rule != TargetRule::Refuse, target_rule == TargetRule::Replace);
+        let target = if is_plain && !is_respelling { self.find_target(thread_id, &to).await } else { None };
+        if target.is_some() && !may_replace {
+            return Err(Errno::EEXIST.into());
+        }
         let parent_id = new_parent.get_id_for_entries();
         if target.as_ref().is_some_and(|target| !target.state.lock().may_be_entry_of(parent_id)) {
             return Err(DriveError::StaleVersion(None).into());
@@ -73,7 +87,7 @@ impl Volume {
                 self.save_deferred_attributes(&source).await?;
             }
             let moved = source.get_saved_version();
-            if !(may_replace && self.rename_into_part(thread_id, caller, &source, &to, target.as_deref()).await?) {
+            if !(is_plain && self.rename_into_part(thread_id, caller, &source, &to, target.as_deref()).await?) {
                 self.rename_file(caller, &source, (new_parent, to.clone()), target.as_deref(), may_replace).await?;
             }
             let is_saved = |edit: &mut Arc<UnsavedEdit>| {

@@ -5,11 +5,13 @@
 //! | Runs all programs of a client in one process | Keeps no bases for processes, and takes a read under the lease for the load of a document |
 //! | Opens a file through `/proc/self/fd`, so that the kernel looks up no name after `ESTALE` | Makes Samba repeat the `open` |
 //! | Matches the paths of notifications byte by byte, and searches other spellings itself | Finds only the stored spelling |
+//! | Checks the target of a rename itself, and then calls a plain `rename` | Replaces a file only if that check has found one |
 //! | Serves clients that ignore the result of a close | Retries every save that fails there |
 
 mod extended_attributes;
 mod lock_leases;
 mod notifications;
+mod replacements;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -23,6 +25,7 @@ use tokio::sync::mpsc;
 
 use self::lock_leases::LockLeases;
 pub use self::notifications::ChangeNotification;
+use self::replacements::LookupCounts;
 use super::{OpenFile, Volume};
 
 /// Enough for one sequential reader. A gateway runs a mount for each user.
@@ -44,6 +47,7 @@ pub struct GatewayOptions {
 pub struct Gateway {
     options: GatewayOptions,
     lock_leases: LockLeases,
+    lookup_counts: LookupCounts,
     /// Whether a change may have caused no notification.
     has_missed_changes: AtomicBool,
 }
@@ -55,6 +59,7 @@ impl Volume {
         self.gateway.get_or_init(|| Gateway {
             options,
             lock_leases: LockLeases::default(),
+            lookup_counts: LookupCounts::default(),
             has_missed_changes: false.into(),
         });
     }

@@ -14,6 +14,7 @@ use std::sync::Arc;
 use fuser::{Errno, FileHandle};
 use futures::TryStreamExt;
 use hashlink::LruCache;
+use meshdrive_client::generate_idempotency_key;
 use meshdrive_client::shapefile::{MAIN_PART, PART_COUNT, PartName, RECORD_PART_COUNT};
 use meshdrive_core::interface::{Consistency, DriveError, DriveResult, Etag, FileId, FileKind, VersionInfo};
 use meshdrive_core::path::DrivePath;
@@ -49,6 +50,8 @@ pub struct Shapefiles {
 }
 
 pub struct ShapefileEdit {
+    /// Groups the parts that are stored before the edit ends.
+    id: String,
     slot_key: String,
     /// The [`PartName::key`] under which the last member has joined.
     key: String,
@@ -236,6 +239,7 @@ impl Volume {
         let bases = bases?;
         self.hold_lease(&mut lease_holder, lease);
         Ok(ShapefileEdit {
+            id: generate_idempotency_key(),
             slot_key: format_slot_key(&directory, name),
             key: name.key.clone(),
             main_path,
@@ -533,7 +537,7 @@ impl Volume {
             {
                 writer.interrupted_key.clone_from(&writer.change_key);
             }
-            return Ok(());
+            return Ok(self.store_flushed_part(&file.inode).await?);
         }
         let is_interrupted = self.processes.is_killed(thread_id).await
             || file.inode.writer.read().await.as_ref().is_some_and(|writer| writer.is_interrupted());

@@ -145,7 +145,16 @@ impl Volume {
 
     /// Ends the edit if no part is open, unless a replaced part is waiting for the others. That part is kept meanwhile.
     pub(super) async fn finish_edit_if_closed(&self, guard: &mut EditGuard) -> MountResult<()> {
-        let Some(edit) = guard.as_mut().filter(|edit| edit.handles.is_empty()) else { return Ok(()) };
+        let Some(edit) = guard.as_mut() else { return Ok(()) };
+        if !edit.handles.is_empty() {
+            let is_closed = |index: &usize| edit.handles.values().all(|(open_index, _)| open_index != index);
+            for (index, part) in &edit.parts {
+                if let Some(inode) = part.as_ref().filter(|_| is_closed(index)) {
+                    self.store_part(inode, edit).await?;
+                }
+            }
+            return Ok(());
+        }
         if edit.failure.is_none() && self.is_awaiting_parts(edit).await {
             for inode in edit.parts.values().flatten() {
                 self.keep_waiting_part(inode, edit).await?;
@@ -193,6 +202,30 @@ impl Volume {
             };
         }
         find_mismatch(&headers).is_some_and(|mismatch| Some(mismatch) != find_mismatch(&saved_headers))
+    }
+
+    /// Handles the `fsync` of a part.
+    pub(in crate::volume) async fn store_flushed_part(&self, inode: &Inode) -> io::Result<()> {
+        match self.lock_edit_of(inode).await.as_deref() {
+            Some(Some(edit)) => self.store_part(inode, edit).await,
+            _ => Ok(()),
+        }
+    }
+
+    /// On a gateway, makes the changes of a part durable on the local disk. They become an unsaved edit if the mount is killed
+    /// before `edit` ends. The other parts may not match them, so that is not retried.
+    async fn store_part(&self, inode: &Inode, edit: &ShapefileEdit) -> io::Result<()> {
+        if !self.is_gateway() {
+            return Ok(());
+        }
+        let mut writer_slot = inode.writer.write().await;
+        let Some(writer) = writer_slot.as_mut().filter(|writer| writer.has_changes() && !writer.is_kept()) else {
+            return Ok(());
+        };
+        let reason = format!("the mount stopped before all parts of {} were closed", edit.main_path);
+        let unit = Some(KeptUnit { id: edit.id.clone(), part_count: 1, is_incomplete: true });
+        let stored_edit = UnsavedEdit { unit, ..describe_edit(inode.get_state(), generate_idempotency_key(), reason) };
+        self.unsaved.update_provisional_edit(&mut writer.provisional_edit, stored_edit, &mut writer.draft)
     }
 
     async fn keep_waiting_part(&self, inode: &Inode, edit: &ShapefileEdit) -> io::Result<()> {
