@@ -70,3 +70,80 @@ async fn only_the_members_changes_are_undone() -> Result<()> {
     assert_contains(&errors, &["\"typo\" has changed nothing"]);
     ana.run_failing_script("meshdrive restore -r job --member user-1", 2).await.map(drop)
 }
+
+#[tokio::test]
+async fn colleagues_content_in_the_members_versions_stays() -> Result<()> {
+    let (fleet, ana, ben) = launch_drive().await?;
+    fleet.create_volume("job", None).await?;
+    ana.retry_script("meshdrive ls job").await?;
+    ben.retry_script("meshdrive ls job").await?;
+    let script = "for name in moved uploaded; do echo $name | meshdrive put - inbox/$name; done";
+    ana.run_script(&format!("{SAVE}; {script}; save first kept.txt undone.txt")).await?;
+    let fetch = "for name in kept.txt undone.txt; do meshdrive get --consistency latest job/$name $name; done";
+    ben.run_script(fetch).await?;
+    ana.run_script(&format!("{SAVE}; save 'first,ana-1' kept.txt; save 'first,ana-2' undone.txt; {RECORD_TIME}"))
+        .await?;
+    ben.run_script(&format!(
+        "{fetch}; for name in kept.txt undone.txt; do echo first,ben > $name; meshdrive put $name job/$name; done
+        meshdrive mv inbox/moved job/moved
+        meshdrive get --consistency latest inbox/uploaded uploaded; meshdrive put uploaded job/uploaded
+        meshdrive rm inbox/uploaded; echo ben | meshdrive put - job/own",
+    ))
+    .await?;
+    ana.run_script(&format!("{SAVE}; save later kept.txt")).await?;
+    assert_eq!(read_tree(&ana).await?.matches("(version 2 by user-0)").count(), 2);
+
+    let output = ana.run_script(RESTORE).await?;
+    assert_contains(
+        &output,
+        &["keep job/moved: it was moved here from inbox/moved", "a colleague's version of job/kept.txt"],
+    );
+    let restored = "kept (version 2 by user-0).txt:first,ana-1 kept.txt:later";
+    assert_eq!(read_tree(&ana).await?, format!("{restored} moved:moved undone.txt:first,ana-2 uploaded:uploaded"));
+    // With both ends in the tree, the files return.
+    ana.run_script(&RESTORE.replace(" job ", " / ")).await?;
+    assert_eq!(read_tree(&ana).await?, format!("{restored} undone.txt:first,ana-2"));
+    assert_eq!(ana.run_script("meshdrive cat inbox/moved; meshdrive cat inbox/uploaded").await?, "moved\nuploaded\n");
+    Ok(())
+}
+
+#[tokio::test]
+async fn colleagues_save_between_the_members_saves_is_listed() -> Result<()> {
+    let (_fleet, ana, ben) = launch_drive().await?;
+    ana.run_script(&format!("{SAVE}; save old appended renamed restored; {RECORD_TIME}")).await?;
+    ben.run_script(&format!("{SAVE}; save bad appended renamed restored")).await?;
+    ana.run_script(
+        "echo row | meshdrive append job/appended -; meshdrive mv job/renamed job/new-name
+        meshdrive restore job/restored 1",
+    )
+    .await?;
+    ben.run_script(&format!("{SAVE}; save worse appended new-name restored")).await?;
+    for _ in 0..2 {
+        let output = ana.run_script(RESTORE).await?;
+        assert_contains(&output, &["keep job/appended: its version 3", "keep job/new-name: its version 1"]);
+        assert!(!output.contains("keep job/restored"), "{output}");
+        assert_eq!(read_tree(&ana).await?, "appended:bad appended:row new-name:bad restored:old");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn renames_are_undone_in_a_full_volume() -> Result<()> {
+    let (fleet, ana, ben) = launch_drive().await?;
+    fleet.create_volume("job", None).await?;
+    ana.retry_script("meshdrive ls job").await?;
+    ben.retry_script("meshdrive ls job").await?;
+    ana.run_script(&format!("{SAVE}; for name in a b c roads.shp roads.dbf; do save $name $name; done; {RECORD_TIME}"))
+        .await?;
+    let expected = read_tree(&ana).await?;
+    let rename = "for move in a:x/a b:b.locked roads.shp:old.shp roads.dbf:old.dbf
+        do meshdrive mv job/${move%:*} job/${move#*:}; done";
+    ben.run_script(&format!("{SAVE}; {rename}; save bad-b b.locked; save bad-c c.locked; meshdrive rm job/c")).await?;
+    User::create(Some(fleet.peers[0].data_directory.clone()))?
+        .run_script("meshdrive volume set job --quota 20KiB")
+        .await?;
+    ana.retry_script("meshdrive volume list | grep '20.0 KiB.*20.0 KiB'").await?;
+    ana.run_script(RESTORE).await?;
+    assert_eq!(read_tree(&ana).await?, expected);
+    Ok(())
+}

@@ -22,6 +22,7 @@ from smb_client import (
     EXCLUSIVE_LOCK,
     HIDDEN,
     LOCK_NOT_GRANTED,
+    NAME_COLLISION,
     NAME_NOT_FOUND,
     OVERWRITE,
     READ,
@@ -216,6 +217,58 @@ def test_stale_save_never_replaces_a_colleagues_version_silently(
     eva.rename_file(f"{job}/notes.tmp", path)
     contents = {drive.ana.read_file(f"{job}/{name}") for name in drive.ana.list_names(job)}
     assert contents == {"first\nby gus\n", "first\nby eva\n"}
+
+
+def test_concurrent_renames_to_one_name_replace_nothing(drive: Drive, eva: SmbClient, gus: SmbClient, job: str) -> None:
+    clients = {"eva": eva, "gus": gus}
+
+    def rename_file(login: str, index: int) -> int:
+        return get_status(lambda: clients[login].rename_file(f"{job}/{login}-{index}", f"{job}/report-{index}"))
+
+    for index in range(5):
+        for login, client in clients.items():
+            client.write_file(f"{job}/{login}-{index}", login.encode())
+        with ThreadPoolExecutor() as pool:
+            assert sorted(pool.map(rename_file, clients, [index] * 2)) == [SUCCESS, NAME_COLLISION]
+    assert len(drive.ana.list_names(job)) == 10
+
+
+def test_rename_replaces_only_a_file_that_samba_has_found(
+    perth: Gateway, eva: SmbClient, gus: SmbClient, job: str
+) -> None:
+    eva.write_file(f"{job}/draft", b"by eva")
+    # These are Samba's two calls, with a colleague's save between them.
+    directory = perth.directory / "users/eva/drive" / job
+    assert not (directory / "report").exists()
+    share_file(gus, eva, f"{job}/report", b"by gus")
+    with pytest.raises(FileExistsError):
+        (directory / "draft").rename(directory / "report")
+    assert perth.get_user_statuses()["eva"]["unsaved_edit_count"] == 0
+    eva.write_file(f"{job}/draft", b"by gus, and by eva")
+    eva.rename_file(f"{job}/draft", f"{job}/REPORT", may_replace=True)
+    wait_for_content(gus, f"{job}/report", b"by gus, and by eva")
+
+
+@pytest.mark.parametrize("options", [["--at"], ["--member", "gus", "--since"]], ids=["time", "member"])
+def test_tree_restore_restores_attributes(
+    drive: Drive, eva: SmbClient, gus: SmbClient, job: str, options: list[str]
+) -> None:
+    path = f"{job}/plan.dwg"
+    share_file(eva, gus, path, b"plan")
+    time_text = datetime.datetime.now(datetime.timezone.utc).isoformat()
+    gus.set_attributes(path, HIDDEN | READ_ONLY)
+    gus.set_attributes(job, HIDDEN)
+
+    def is_directory_hidden() -> bool:
+        with eva.open_file(job) as handle:
+            return bool(handle.file_attributes & HIDDEN)
+
+    wait_until(is_directory_hidden, "the directory is hidden", TIMEOUT_SECONDS)
+    wait_until(lambda: len(drive.ana.list_versions(path)) == 2, "the attributes are saved", TIMEOUT_SECONDS)
+    drive.ana.run_cli("restore", "-r", job, *options, time_text, check=True)
+    first, changed, restored = (version.get("extended_attributes") for version in drive.ana.list_versions(path))
+    assert first == restored != changed
+    wait_until(lambda: not is_directory_hidden(), "the directory is visible", TIMEOUT_SECONDS)
 
 
 def test_attributes_and_streams_reach_the_other_site(drive: Drive, eva: SmbClient, gus: SmbClient, job: str) -> None:

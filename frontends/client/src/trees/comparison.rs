@@ -19,7 +19,14 @@ pub async fn hash_content(reader: &dyn FileReader, timeout: Duration) -> DriveRe
 /// Returns whether two files are equal in all but, perhaps, their bytes.
 pub(crate) fn has_same_attributes(past: &DirectoryEntry, current: &DirectoryEntry) -> bool {
     let get_attributes = |entry: &DirectoryEntry| (entry.size, entry.modified_ns, entry.mode, entry.symlink);
-    past.name == current.name && get_attributes(past) == get_attributes(current)
+    past.name == current.name
+        && get_attributes(past) == get_attributes(current)
+        && past.extended_attributes == current.extended_attributes
+}
+
+/// Returns whether two directories have the same name and attributes, apart from their times.
+pub(crate) fn has_same_directory_attributes(past: &DirectoryEntry, current: &DirectoryEntry) -> bool {
+    (&past.name, past.mode, &past.extended_attributes) == (&current.name, current.mode, &current.extended_attributes)
 }
 
 /// Returns whether `current` has the bytes of `past` under a newer drive key, as after an earlier restore.

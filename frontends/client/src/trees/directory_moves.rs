@@ -43,7 +43,8 @@ impl DirectoryMove {
         // Earlier steps may have moved the directories above it.
         let from = drive.locate_file(self.source.file_id, options.timeout).await?.join(&self.source.name)?;
         let request = MoveRequest { from, to: path.clone(), from_etag, ..MoveRequest::default() };
-        let attributes = Attributes { mode: Some(past.mode), ..Attributes::default() };
+        let extended_attributes = Some(past.extended_attributes.clone());
+        let attributes = Attributes { mode: Some(past.mode), extended_attributes, ..Attributes::default() };
         let moved = drive.move_entry(request, WriteOptions { attributes, base_etag: None, ..options }).await?;
         _ = self.new_etag.set(moved.etag);
         Ok(moved)

@@ -1,5 +1,7 @@
 //! Reads what one member has done to each log of a tree.
 
+mod copies;
+
 use std::collections::{HashMap, HashSet};
 
 use futures::{StreamExt, TryStreamExt, stream};
@@ -10,7 +12,9 @@ use meshdrive_core::interface::{
 };
 use meshdrive_core::path::DrivePath;
 
-use crate::trees::comparison::{has_same_attributes, is_encrypted_again};
+pub(super) use self::copies::find_conflict_source;
+use self::copies::trace_copies;
+use crate::trees::comparison::{has_same_attributes, has_same_directory_attributes, is_encrypted_again};
 use crate::trees::displacements::is_displaced_name;
 use crate::trees::restores::convert_version;
 use crate::trees::{list_tree, stream_history};
@@ -30,6 +34,12 @@ pub(super) struct LogHistory {
     pub run: Vec<VersionInfo>,
     /// The versions after `run`, oldest first. Without a run, they are all of the period.
     pub later: Vec<VersionInfo>,
+    /// The versions of the period before `run`, oldest first.
+    pub earlier: Vec<VersionInfo>,
+    /// The content that it had when the period began.
+    pub initial_content_id: Option<String>,
+    /// Each version of `run` that is a copy of a deleted file, with the versions that may be its source.
+    pub copy_sources: Vec<(VersionInfo, Vec<VersionInfo>)>,
     /// Whether the record of the version before `run` has been collected.
     pub is_past_unknown: bool,
     /// Whether there is a run, and `current` equals `past`.
@@ -68,8 +78,7 @@ impl LogHistory {
         };
         let is_recreated =
             past.modified_ns == current.modified_ns && !self.run.iter().chain(&self.later).any(is_moved_here);
-        (&past.name, past.mode) == (&current.name, current.mode)
-            && (past.directory_id == current.directory_id || is_recreated)
+        has_same_directory_attributes(&past, current) && (past.directory_id == current.directory_id || is_recreated)
     }
 }
 
@@ -116,6 +125,7 @@ impl TreeHistory {
                 }
             }
         }
+        trace_copies(drive, &mut tree.logs, filter, options).await?;
         Ok(tree)
     }
 
@@ -184,6 +194,13 @@ async fn read_log(
             earlier = Some(version);
         }
     }
+    let mut next_version = earlier.clone();
+    while let Some(version) = next_version.take_if(|version| filter.is_recent(version.saved_ns)) {
+        log.earlier.push(version);
+        next_version = versions.try_next().await?;
+    }
+    log.initial_content_id = next_version.and_then(|version| version.content_id);
+    log.earlier.reverse();
     log.run.reverse();
     log.later.reverse();
     let Some(first) = log.run.first() else { return Ok(log) };

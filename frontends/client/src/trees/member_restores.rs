@@ -13,7 +13,10 @@ use meshdrive_core::path::{DrivePath, fold_name};
 use crate::trees::directory_moves::DirectoryMove;
 use crate::trees::displacements::build_displaced_name;
 use crate::trees::file_sets::{find_main_key, is_main_part};
-use crate::trees::member_histories::{LogHistory, TreeHistory, convert_listed_version, parse_directory_id};
+use crate::trees::member_histories::{
+    LogHistory, TreeHistory, convert_listed_version, find_conflict_source, parse_directory_id,
+};
+use crate::trees::steps::pair_deletions;
 use crate::trees::walk::build_quorum_options;
 use crate::trees::{Baseline, KeptEntry, TreeChange, TreePlan, is_volume_root};
 
@@ -36,6 +39,7 @@ pub async fn plan_member_restore(
     let mut planner = Planner::new(tree);
     planner.keep_mixed_units();
     while planner.apply_next_rule() {}
+    planner.report_derived_files(&filter);
     planner.build_plan(baseline)
 }
 
@@ -108,6 +112,28 @@ fn describe_later_change(version: &VersionInfo) -> String {
     match &version.moved_to {
         Some(path) => format!("{} has moved it to {path} since", version.member),
         None => format!("{} has {} it since", version.member, if version.deleted { "deleted" } else { "saved" }),
+    }
+}
+
+/// The versions whose bytes stay in the tree, or are the member's own work.
+#[derive(Default)]
+struct KnownVersions<'a> {
+    content_ids: HashSet<&'a String>,
+    /// By size and modification time.
+    key_versions: HashMap<(u64, i64), HashSet<u32>>,
+}
+
+impl<'a> KnownVersions<'a> {
+    fn add_version(&mut self, version: &'a VersionInfo) {
+        self.content_ids.extend(&version.content_id);
+        self.key_versions.entry((version.size, version.modified_ns)).or_default().insert(version.key_version);
+    }
+
+    /// A move under a new key encrypts the bytes again.
+    fn has_content(&self, moved: &VersionInfo) -> bool {
+        let mut key_versions = self.key_versions.get(&(moved.size, moved.modified_ns)).into_iter().flatten();
+        moved.content_id.as_ref().is_none_or(|id| self.content_ids.contains(id))
+            || key_versions.any(|&key_version| key_version != moved.key_version)
     }
 }
 
@@ -306,25 +332,27 @@ impl Planner {
 
     /// A file that cannot return to its old path stays at the new one, with the content that it had at the move.
     fn keep_moved_files(&mut self) -> bool {
-        // The versions whose bytes stay in the tree, or are the member's own work.
-        let mut known_versions = HashMap::<_, Vec<&VersionInfo>>::new();
+        let mut known_versions = KnownVersions::default();
         for Log { history, is_undone, .. } in &self.logs {
+            // A copy may get the modification time of its source in a second version.
             let own_versions = history.iterate_run().filter(|(base, version)| {
-                version.moved_from.is_none() && base.is_none_or(|base| base.content_id != version.content_id)
+                version.moved_from.is_none()
+                    && base.is_none_or(|base| base.content_id != version.content_id)
+                    && history.copy_sources.iter().all(|(copy, _)| copy.content_id != version.content_id)
             });
             let past = history.past.as_ref().filter(|_| *is_undone || history.is_as_before);
             for version in own_versions.map(|(_, version)| version).chain(past).chain(&history.later) {
-                known_versions.entry(Ok(&version.content_id)).or_default().push(version);
-                known_versions.entry(Err((version.size, version.modified_ns))).or_default().push(version);
+                known_versions.add_version(version);
             }
         }
-        // A move under a new key encrypts the bytes again.
-        let is_known = |moved: &VersionInfo| {
-            let mut similar_versions = known_versions.get(&Err((moved.size, moved.modified_ns))).into_iter().flatten();
-            moved.content_id.is_none()
-                || known_versions.contains_key(&Ok(&moved.content_id))
-                || similar_versions.any(|version| version.key_version != moved.key_version)
-        };
+        let mut copies = Vec::from_iter(self.logs.iter().flat_map(|log| &log.history.copy_sources));
+        copies.sort_by_cached_key(|(copy, _)| copy.saved_ns);
+        for (copy, sources) in copies {
+            if sources.iter().any(|source| known_versions.has_content(source)) {
+                known_versions.add_version(copy);
+            }
+        }
+        let is_known = |moved: &VersionInfo| known_versions.has_content(moved);
         let mut moved_versions = Vec::new();
         for (index, Log { history, reason, .. }) in self.logs.iter().enumerate() {
             let since_last_departure =
@@ -336,10 +364,52 @@ impl Planner {
         let is_changed = !moved_versions.is_empty();
         for (index, version) in moved_versions {
             let source = version.moved_from.clone().unwrap_or_default();
+            self.logs[index].reason = Some(match find_conflict_source(&version) {
+                Some(path) if path == source => {
+                    format!("it has a colleague's version of {source}, which is not restored")
+                }
+                _ => format!("it was moved here from {source}, which is not restored"),
+            });
             self.logs[index].set_past(version);
-            self.logs[index].reason = Some(format!("it was moved here from {source}, which is not restored"));
         }
         is_changed
+    }
+
+    /// Gives a reason to each file whose target is a colleague's version that follows content by the member.
+    fn report_derived_files(&mut self, filter: &ChangeFilter) {
+        fn iterate_versions(history: &LogHistory) -> impl Iterator<Item = &VersionInfo> {
+            history.earlier.iter().chain(&history.run).chain(&history.later)
+        }
+        let (mut member_contents, mut other_contents) = (HashSet::new(), HashSet::new());
+        for Log { history, .. } in &self.logs {
+            other_contents.extend(history.initial_content_id.clone());
+            let mut base_content_id = &history.initial_content_id;
+            for version in iterate_versions(history).filter(|version| version.moved_to.is_none()) {
+                let is_own = filter.matches_member(&version.member) && version.moved_from.is_none();
+                if std::mem::replace(&mut base_content_id, &version.content_id) != &version.content_id && is_own {
+                    member_contents.extend(version.content_id.clone());
+                }
+            }
+        }
+        member_contents.retain(|id| !other_contents.contains(id));
+        for Log { history, is_undone, reason } in self.logs.iter_mut().filter(|log| log.reason.is_none()) {
+            let (versions, target) = match (history.run.is_empty(), *is_undone || history.is_as_before) {
+                (true, _) => (&history.later, history.later.last()),
+                (false, true) => (&history.earlier, history.past.as_ref()),
+                (false, false) => continue,
+            };
+            let Some(target) =
+                target.filter(|it| it.content_id.as_ref().is_some_and(|id| !other_contents.contains(id)))
+            else {
+                continue;
+            };
+            let mut since_last_departure = versions.iter().rev().take_while(|version| version.moved_to.is_none());
+            if since_last_departure.any(|it| it.content_id.as_ref().is_some_and(|id| member_contents.contains(id))) {
+                let (version, member) = (target.version, &target.member);
+                *reason =
+                    Some(format!("its version {version} by {member} may rest on an earlier change of the member"));
+            }
+        }
     }
 
     fn build_plan(&self, baseline: &Baseline) -> DriveResult<TreePlan> {
@@ -409,6 +479,8 @@ impl Planner {
         }
         kept_entries.sort_by(|left, right| left.path.cmp(&right.path));
         let mut plan = TreePlan::new(changes, unchanged_main_parts, unchanged_count).with_clearings(clearings);
+        // What the member has saved itself is no renamed file whose restore could fail.
+        pair_deletions(&mut plan.steps, true);
         plan.directory_ids.lock().extend(directory_ids);
         plan.kept_entries = kept_entries;
         Ok(plan)

@@ -80,6 +80,11 @@ pub struct TreeChange {
     /// The `content_id` of the file that a restore overwrites.
     #[serde(skip)]
     pub(super) replaced_content_id: Option<String>,
+    /// The `content_id` of the file that a deletion removes.
+    #[serde(skip)]
+    pub(super) deleted_content_id: Option<String>,
+    #[serde(skip)]
+    pub(super) deleted_size: u64,
     /// The fingerprint of the entry that is replaced or deleted.
     #[serde(skip)]
     pub(super) fingerprint: Option<String>,
@@ -107,6 +112,8 @@ impl TreeChange {
             past: Some(Box::new(past)),
             base_etag: current.and_then(|current| current.etag),
             replaced_content_id: current.and_then(|current| current.content_id.clone()),
+            deleted_content_id: None,
+            deleted_size: 0,
             fingerprint: current.and_then(compute_fingerprint),
             deletion_fingerprint: None,
             is_creation: current.is_none(),
@@ -135,6 +142,8 @@ impl TreeChange {
             deletion_fingerprint: current.version.map(|version| hash_deletion(current.file_id, Some(version + 1))),
             base_etag: current.etag,
             replaced_content_id: None,
+            deleted_content_id: current.content_id,
+            deleted_size: current.size.unwrap_or(0),
             is_creation: false,
             displacement: None,
         }

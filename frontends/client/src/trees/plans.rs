@@ -1,6 +1,7 @@
 //! The writes that turn one tree into another, and their order.
 //!
 //! Nothing is deleted before every restore has succeeded, since any entry may be a renamed one whose restore fails.
+//! Only a restore that a quota refuses takes a deletion into its own commit.
 
 use std::sync::Arc;
 
@@ -12,7 +13,7 @@ use utoipa::ToSchema;
 use crate::trees::baseline::Baseline;
 use crate::trees::file_sets::group_changes;
 use crate::trees::planned_changes::{DirectoryIds, TreeAction, TreeChange, UnrestoredPaths, plan_displacements};
-use crate::trees::steps::TreeStep;
+use crate::trees::steps::{TreeStep, pair_deletions};
 
 /// An entry that a restore does not make as it was.
 #[derive(Clone, Serialize, ToSchema)]
@@ -51,6 +52,7 @@ impl TreePlan {
         let mut steps =
             Vec::from_iter(groups.into_iter().map(|changes| TreeStep::new(changes, &unrestored_paths, &directory_ids)));
         steps.sort_by_cached_key(|step| step.order);
+        pair_deletions(&mut steps, false);
         Self { steps, directory_ids, unrestored_paths, unchanged_count, kept_entries: Vec::new() }
     }
 

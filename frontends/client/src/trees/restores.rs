@@ -8,7 +8,7 @@ use meshdrive_core::interface::{DirectoryEntry, Drive, DriveError, DriveResult, 
 use meshdrive_core::path::{DrivePath, fold_name};
 
 use crate::shapefile::{MAIN_PART, PART_COUNT, PartName, RECORD_PART_COUNT};
-use crate::trees::comparison::{has_same_attributes, is_encrypted_again};
+use crate::trees::comparison::{has_same_attributes, has_same_directory_attributes, is_encrypted_again};
 use crate::trees::file_sets::is_main_part;
 use crate::trees::planned_changes::DirectoryIds;
 use crate::trees::walk::{build_quorum_options, visit_concurrently};
@@ -145,7 +145,15 @@ pub(super) fn convert_version(info: VersionInfo) -> DirectoryEntry {
     let name = info.path.iterate_names().next_back().unwrap_or_default().to_owned();
     let (size, version, etag) = (Some(info.size), Some(info.version), Some(info.etag));
     let entry = DirectoryEntry { name, kind, size, version, etag, file_id, content_id, ..DirectoryEntry::default() };
-    DirectoryEntry { expired, saved_ns, modified_ns, mode, symlink, ..entry }
+    DirectoryEntry {
+        expired,
+        saved_ns,
+        modified_ns,
+        mode,
+        symlink,
+        extended_attributes: info.extended_attributes,
+        ..entry
+    }
 }
 
 /// Fails if any listing does, because the entries that it lacks would be deleted.
@@ -216,7 +224,7 @@ fn compare_entries(mut pair: EntryPair, baseline: &Baseline, findings: &mut Vec<
         (Some(past), Some(current)) if past.kind == current.kind => {
             let build_change = || TreeChange::build_restore(pair.path.clone(), past.clone(), Some(&current));
             findings.extend(match past.kind {
-                FileKind::Directory if (&past.name, past.mode) == (&current.name, current.mode) => None,
+                FileKind::Directory if has_same_directory_attributes(&past, &current) => None,
                 FileKind::File if has_same_attributes(&past, &current) => {
                     Some(match past.content_id == current.content_id {
                         true => Finding::UnchangedFile(pair.path.clone(), Box::new(current)),

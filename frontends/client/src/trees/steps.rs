@@ -1,5 +1,7 @@
 //! Commits the changes of a plan.
 
+mod paired_deletions;
+
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -11,6 +13,8 @@ use meshdrive_core::interface::{
 };
 use meshdrive_core::path::DrivePath;
 
+use self::paired_deletions::PairedDeletion;
+pub(super) use self::paired_deletions::pair_deletions;
 use crate::history::build_expired_error;
 use crate::trees::baseline::hash_identity;
 use crate::trees::planned_changes::{DirectoryIds, Phase, Stage, UnrestoredPaths};
@@ -25,6 +29,8 @@ pub struct TreeStep {
     directory_ids: Arc<DirectoryIds>,
     /// The error that the step returns instead of writing.
     pub(super) refusal: Option<DriveError>,
+    /// A restore shares it with the deletion that can make room for it.
+    paired_deletion: Option<Arc<PairedDeletion>>,
 }
 
 impl TreeStep {
@@ -46,6 +52,7 @@ impl TreeStep {
             unrestored_paths: unrestored_paths.clone(),
             directory_ids: directory_ids.clone(),
             refusal,
+            paired_deletion: None,
         }
     }
 
@@ -94,18 +101,23 @@ impl TreeStep {
         options: WriteOptions,
         get_lease_epoch: &(dyn Fn(&DrivePath) -> Option<u64> + Sync),
     ) -> DriveResult<Vec<VersionInfo>> {
-        let (parent_id, mut parts) = (self.check_plan()?, Vec::new());
-        for change in &self.changes {
-            let lease_epoch = get_lease_epoch(&change.path);
-            parts.push(change.prepare_part(drive, WriteOptions { lease_epoch, ..options.clone() }).await?);
+        let (deletion, is_deletion) = (self.paired_deletion.as_deref(), self.order.0 == Phase::Delete);
+        if let Some(versions) = deletion.filter(|_| is_deletion).and_then(|deletion| deletion.versions.get()) {
+            return Ok(versions.clone());
         }
-        let options = WriteOptions { parent_id, ..options };
-        let saved = match (&self.changes[..], &parts[..]) {
-            ([change], [part]) => {
-                let options = WriteOptions { base_etag: part.base_etag, lease_epoch: part.lease_epoch, ..options };
-                vec![change.write_alone(drive, &part.path.clone(), options).await?]
+        let parent_id = self.check_plan()?;
+        let result = commit_changes(drive, &self.changes, parent_id, options.clone(), get_lease_epoch).await;
+        let saved = match (result, deletion.filter(|_| !is_deletion)) {
+            (Err(error @ DriveError::QuotaExceeded(_)), Some(deletion)) => {
+                let changes = [&self.changes[..], &deletion.changes].concat();
+                let mut saved = match commit_changes(drive, &changes, parent_id, options, get_lease_epoch).await {
+                    Err(DriveError::CrossesVolumes(_)) => return Err(error),
+                    result => result?,
+                };
+                _ = deletion.versions.set(saved.split_off(self.changes.len().min(saved.len())));
+                saved
             }
-            _ => drive.write_file_set(stream::iter(parts).map(Ok).boxed(), options).await?,
+            (result, _) => result?,
         };
         let directories = saved.iter().filter(|info| !info.deleted && self.order.0 != Phase::Clear);
         let ids = directories.filter_map(|info| Some((info.path.fold(), info.directory_id.as_ref()?.parse().ok()?)));
@@ -134,6 +146,29 @@ impl TreeStep {
         };
         let verb = if self.order.0 == Phase::Delete { "deleted" } else { "replaced" };
         Err(DriveError::PathConflict(format!("it is not {verb}, because {path} could not be restored")))
+    }
+}
+
+/// Saves `changes` as one write or one file set, whose first path must be in the directory `parent_id`.
+async fn commit_changes(
+    drive: &dyn Drive,
+    changes: &[TreeChange],
+    parent_id: Option<DirectoryId>,
+    options: WriteOptions,
+    get_lease_epoch: &(dyn Fn(&DrivePath) -> Option<u64> + Sync),
+) -> DriveResult<Vec<VersionInfo>> {
+    let mut parts = Vec::new();
+    for change in changes {
+        let lease_epoch = get_lease_epoch(&change.path);
+        parts.push(change.prepare_part(drive, WriteOptions { lease_epoch, ..options.clone() }).await?);
+    }
+    let options = WriteOptions { parent_id, ..options };
+    match (changes, &parts[..]) {
+        ([change], [part]) => {
+            let options = WriteOptions { base_etag: part.base_etag, lease_epoch: part.lease_epoch, ..options };
+            Ok(vec![change.write_alone(drive, &part.path.clone(), options).await?])
+        }
+        _ => drive.write_file_set(stream::iter(parts).map(Ok).boxed(), options).await,
     }
 }
 
@@ -191,7 +226,12 @@ async fn restore_directory(
     past: &DirectoryEntry,
     options: WriteOptions,
 ) -> DriveResult<VersionInfo> {
-    let attributes = Attributes { modified_ns: Some(past.modified_ns), mode: Some(past.mode), ..Attributes::default() };
+    let attributes = Attributes {
+        modified_ns: Some(past.modified_ns),
+        mode: Some(past.mode),
+        extended_attributes: Some(past.extended_attributes.clone()),
+        ..Attributes::default()
+    };
     let WriteOptions { idempotency_key, base_etag, parent_id, timeout, .. } = options;
     let options = WriteOptions { attributes, parent_id, timeout, ..WriteOptions::default() };
     let mut info = match base_etag {
@@ -199,7 +239,7 @@ async fn restore_directory(
         None => drive.create_directory(creation_path, WriteOptions { idempotency_key, ..options.clone() }).await?,
     };
     let mut etag = base_etag.unwrap_or(info.etag);
-    if info.mode != past.mode {
+    if (info.mode, &info.extended_attributes) != (past.mode, &past.extended_attributes) {
         info = drive.set_attributes(creation_path, WriteOptions { base_etag: Some(etag), ..options.clone() }).await?;
         etag = info.etag;
     }

@@ -1,0 +1,19 @@
+# `restore --member` deleted colleagues' content that the member had copied
+
+Found by model-run independent testing.
+
+**Symptom.** It deleted files that the member had moved in from another volume, and the conflict copy with the only current copy of a colleague's edit. The exit code was 0.
+
+**Cause.** Only a move links a version to its source. Every other new file counted as the member's own work.
+
+**Fix.** `trace_copies` gives such a version a source, and the existing rule for moves applies: the file is deleted only if its content stays elsewhere, or is the
+member's own. A source is the original of a colleague's conflict copy, or a file that the member has deleted anywhere in the period. That must have the same
+content ID or, since a move through a mount or `sync` is an upload, the same size and modification time. A match can only keep a file, which is then listed.
+
+**Rejected.** A mark in the copy's manifest would miss `mv` on a mount. Keeping each file with an old modification time would keep the output of ransomware that preserves it.
+
+**Limit.** To a peer that cannot read the source's volume, the move and an upload look the same.
+
+**Cost.** One query of the drive's catalog for each 1,000 changes of the member, and one read for each deletion outside the tree. The restore fails while a home is unreachable.
+
+**Test.** `colleagues_content_in_the_members_versions_stays`.
