@@ -33,7 +33,7 @@ rejected for its cycles: here each occupant of a needed path is first renamed as
 | Every server counts the heads that it stores | Chosen. The observer queues a head, and a task counts twice a second. An admin's peer asks the 3 usage collectors. |
 
 - An import by `rsync` renames each file, and one by WebDAV writes it twice. Exempting all of a peer's recent files would hide an attack that follows an import, so only its last 64 are exempt.
-- A change of a version by a reported peer does not count, or each restore would be reported.
+- No change of a version by a reported peer counted, or each restore would be reported. That [hid attacks](bugs/mass-change-hidden-by-report.md).
 - Pulled heads were first ignored, because a server that catches up sees days of work at once. At a load average of 100 one server then counted 235 of 240 renames. They now count during a rapid series.
 - The suggested time is from the manifests of the first 16 changes, less half the pause before them. With a limit of 10 s on that margin, the command deleted an import that the same member had just made on another laptop. The limit is now 2 s.
 - Reports are a field of the status and not in the API's `problems`, since an intended cleanup says nothing about the drive's health.

@@ -1,9 +1,10 @@
 //! Finds series of destructive changes, from what records show without a key.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
 
 use meshdrive_core::entry::{Entry, EntryKind};
-use meshdrive_core::ids::{DirectoryId, FileKey, PeerId};
+use meshdrive_core::ids::{DirectoryId, FileKey, ObjectId, PeerId};
 use serde::{Deserialize, Serialize};
 
 const SECOND_NS: i64 = 1_000_000_000;
@@ -11,8 +12,8 @@ const SECOND_NS: i64 = 1_000_000_000;
 const MIN_FILE_COUNT: usize = 100;
 /// A mass change also ends after this long without a change.
 const WINDOW_NS: i64 = 600 * SECOND_NS;
-/// A longer pause ends a shorter series, so that the time of a mass change excludes earlier work.
-const MAX_PAUSE_NS: i64 = 60 * SECOND_NS;
+/// A series is rapid while it has [`MIN_RAPID_COUNT`] changes within this time.
+const RAPID_WINDOW_NS: i64 = 60 * SECOND_NS;
 /// An import may create each file under a temporary name, or write it in steps. So a peer's newest files do not count.
 const NEW_FILE_COUNT: usize = 64;
 /// Concurrent saves arrive in any order, so the earliest is searched among this many.
@@ -21,6 +22,8 @@ const MIN_RAPID_COUNT: usize = 10;
 const MAX_MARGIN_NS: i64 = 2 * SECOND_NS;
 const MAX_BRANCH_COUNT: usize = 16;
 const MAX_SERIES_COUNT: usize = 32;
+/// For all series together. The restore of further files counts as a mass change.
+const MAX_REPLACED_ROOT_COUNT: usize = 1_000_000;
 const SERIES_LIFETIME_NS: i64 = 7 * 86_400 * SECOND_NS;
 
 /// What a version does to its predecessor. It indexes [`Series::counts`].
@@ -34,9 +37,12 @@ pub(super) enum ChangeKind {
 /// The labels of the [`ChangeKind`]s.
 pub(super) const KIND_NAMES: [&str; 3] = ["overwrite", "rename", "deletion"];
 
+fn get_root(entry: &Entry) -> Option<ObjectId> {
+    entry.content.as_ref().map(|content| content.root.id)
+}
+
 impl ChangeKind {
     fn classify(base: &Entry, entry: &Entry) -> Option<Self> {
-        let get_root = |entry: &Entry| entry.content.as_ref().map(|content| content.root.id);
         match (base.kind, entry.kind) {
             (EntryKind::Tombstone, _) => None,
             (_, EntryKind::Tombstone) if entry.transaction.is_some() => Some(Self::Rename),
@@ -62,10 +68,16 @@ pub(super) struct Series {
     pub margin_ns: i64,
     /// The directories from below the root down to the deepest one that has all changes in its top directory.
     pub branches: Vec<Vec<DirectoryId>>,
+    /// The root objects of the content that it has overwritten, moved or deleted, since this server has started.
+    #[serde(skip)]
+    replaced_roots: Arc<BTreeSet<ObjectId>>,
 }
 
 impl Series {
-    fn add_change(&mut self, Change { file_key, entry, kind, time_ns, .. }: Change) {
+    fn add_change(&mut self, Change { file_key, entry, base_root, kind, time_ns, .. }: Change) {
+        if let Some(root) = base_root {
+            Arc::make_mut(&mut self.replaced_roots).insert(root);
+        }
         self.counts[kind as usize] += 1;
         self.last_change_ns = time_ns;
         let logs = entry.ancestry.list_logs(file_key.directory).unwrap_or_default();
@@ -89,6 +101,7 @@ impl Series {
 struct Change {
     file_key: FileKey,
     entry: Entry,
+    base_root: Option<ObjectId>,
     kind: ChangeKind,
     time_ns: i64,
     /// The time since the peer's previous version of any kind.
@@ -99,6 +112,8 @@ struct Change {
 struct PeerActivity {
     last_version_ns: i64,
     new_files: VecDeque<FileKey>,
+    /// The files that it has restored at a free path, less the reported peers' files that it has deleted since.
+    restored_count: usize,
     /// The first change of each file in a series that is no mass change yet.
     changes: VecDeque<Change>,
 }
@@ -111,9 +126,24 @@ pub(super) struct Detector {
 }
 
 impl Detector {
+    /// Returns whether `entry` has content that a mass change of another peer has replaced.
+    fn is_restored_content(&self, entry: &Entry) -> bool {
+        let mut other_series = self.series.iter().filter(|series| series.peer != entry.author);
+        get_root(entry).is_some_and(|root| other_series.any(|series| series.replaced_roots.contains(&root)))
+    }
+
+    /// If `entry` restores a file at a free path, its author may delete the renamed file without that being counted.
+    pub fn count_restored_file(&mut self, base: Option<&Entry>, entry: &Entry, time_ns: i64) {
+        if base.is_none_or(Entry::is_tombstone) && self.is_restored_content(entry) {
+            let activity = self.activities.entry(entry.author).or_default();
+            (activity.restored_count, activity.last_version_ns) = (activity.restored_count + 1, time_ns);
+        }
+    }
+
     /// Counts `entry`, which follows `base`. Returns whether [`Self::series`] has changed.
     pub fn add_version(&mut self, file_key: FileKey, base: Option<&Entry>, entry: Entry, time_ns: i64) -> bool {
         let (peer, kind) = (entry.author, base.and_then(|base| ChangeKind::classify(base, &entry)));
+        let is_restored_content = self.is_restored_content(&entry);
         let activity = self.activities.entry(peer).or_default();
         let pause_ns = time_ns - std::mem::replace(&mut activity.last_version_ns, time_ns);
         let Some((base, kind)) = base.zip(kind) else {
@@ -123,19 +153,28 @@ impl Detector {
             }
             return false;
         };
-        let is_restore = base.author != peer && self.series.iter().any(|series| series.peer == base.author);
-        if is_restore || activity.new_files.contains(&file_key) {
+        if base.author != peer && self.series.iter().any(|series| series.peer == base.author) {
+            if kind == ChangeKind::Deletion && activity.restored_count > 0 {
+                activity.restored_count -= 1;
+                return false;
+            }
+            if is_restored_content {
+                return false;
+            }
+        }
+        if activity.new_files.contains(&file_key) {
             return false;
         }
-        let change = Change { file_key, entry, kind, time_ns, pause_ns };
+        let root_count: usize = self.series.iter().map(|series| series.replaced_roots.len()).sum();
+        let base_root = get_root(base).filter(|_| root_count < MAX_REPLACED_ROOT_COUNT);
+        let change = Change { file_key, entry, base_root, kind, time_ns, pause_ns };
         let is_open = |series: &&mut Series| series.peer == peer && time_ns - series.last_change_ns < WINDOW_NS;
         if let Some(series) = self.series.iter_mut().find(is_open) {
             series.add_change(change);
             return true;
         }
         let changes = &mut activity.changes;
-        let is_continued = changes.back().is_some_and(|last| time_ns - last.time_ns < MAX_PAUSE_NS);
-        changes.retain(|earlier| is_continued && time_ns - earlier.time_ns < WINDOW_NS);
+        changes.retain(|earlier| time_ns - earlier.time_ns < WINDOW_NS);
         if changes.iter().all(|earlier| earlier.file_key != file_key) {
             changes.push_back(change);
         }
@@ -150,6 +189,7 @@ impl Detector {
             first_versions: Vec::new(),
             margin_ns: (changes[0].pause_ns / 2).clamp(0, MAX_MARGIN_NS),
             branches: Vec::new(),
+            replaced_roots: Arc::default(),
         };
         changes.drain(..).for_each(|change| series.add_change(change));
         self.series.drain(..self.series.len().saturating_sub(MAX_SERIES_COUNT - 1));
@@ -159,7 +199,7 @@ impl Detector {
 
     /// Returns whether `peer` has changed several files just before `time_ns`.
     pub fn has_rapid_series(&self, peer: PeerId, time_ns: i64) -> bool {
-        let is_recent = |change_ns: i64| time_ns - change_ns < MAX_PAUSE_NS;
+        let is_recent = |change_ns: i64| time_ns - change_ns < RAPID_WINDOW_NS;
         let change =
             self.activities.get(&peer).and_then(|activity| activity.changes.iter().nth_back(MIN_RAPID_COUNT - 1));
         change.is_some_and(|change| is_recent(change.time_ns))
@@ -177,7 +217,7 @@ impl Detector {
 mod tests {
     use meshdrive_core::content::{Content, TreeRoot};
     use meshdrive_core::entry::Transaction;
-    use meshdrive_core::ids::{NameHash, ObjectId, RequestId, TransactionId};
+    use meshdrive_core::ids::{NameHash, RequestId, TransactionId};
 
     use super::*;
 
@@ -251,12 +291,43 @@ mod tests {
     }
 
     #[test]
+    fn pause_within_the_window_does_not_end_a_series() {
+        let (mut detector, files) = (Detector::default(), Vec::from_iter(0..180));
+        overwrite_files(&mut detector, [1, 2], &files[..90], [START_NS, 0]);
+        overwrite_files(&mut detector, [1, 2], &files[90..], [START_NS + WINDOW_NS - 1, 0]);
+        let describe = |series: &Series| (series.counts[0], series.first_change_ns);
+        assert_eq!(detector.series.first().map(describe), Some((180, START_NS)));
+    }
+
+    #[test]
+    fn changes_of_a_reported_peers_files_count_unless_they_restore_them() {
+        let (files, reported_file) = (Vec::from_iter(0..200), create_file(1, 2));
+        let deletion = Entry { kind: EntryKind::Tombstone, content: None, ..create_file(3, 0) };
+        for (restored_file, entry, expected_peers) in [
+            (None, create_file(3, 3), &[1, 3][..]),
+            (None, deletion.clone(), &[1, 3]),
+            (Some(create_file(3, 3)), deletion.clone(), &[1, 3]),
+            (Some(create_file(3, 1)), deletion, &[1]),
+        ] {
+            let mut detector = Detector::default();
+            overwrite_files(&mut detector, [1, 2], &files, [START_NS, 0]);
+            for &index in &files {
+                restored_file.as_ref().inspect(|file| detector.count_restored_file(None, file, START_NS));
+                detector.add_version(create_key(index), Some(&reported_file), entry.clone(), START_NS);
+            }
+            assert_eq!(Vec::from_iter(detector.series.iter().map(|series| series.peer.0)), expected_peers);
+        }
+    }
+
+    #[test]
     fn mass_change_excludes_earlier_work_and_its_restore() {
         let (mut detector, files) = (Detector::default(), Vec::from_iter(0..200));
-        overwrite_files(&mut detector, [1, 2], &[500, 501], [START_NS - 2 * MAX_PAUSE_NS, 0]);
+        overwrite_files(&mut detector, [1, 2], &[500, 501], [START_NS - WINDOW_NS, 0]);
         detector.add_version(create_key(502), None, create_file(1, 1), START_NS - 2 * SECOND_NS);
         overwrite_files(&mut detector, [1, 2], &files, [START_NS, 0]);
-        overwrite_files(&mut detector, [3, 1], &files, [START_NS + SECOND_NS, 0]);
+        for &index in &files {
+            detector.add_version(create_key(index), Some(&create_file(1, 2)), create_file(3, 1), START_NS + SECOND_NS);
+        }
         overwrite_files(&mut detector, [1, 2], &files, [START_NS + WINDOW_NS, 0]);
         let describe = |series: &Series| (series.peer.0, series.counts[0], series.first_change_ns, series.margin_ns);
         assert_eq!(

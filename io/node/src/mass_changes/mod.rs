@@ -114,12 +114,12 @@ impl MassChangeCounter {
             let mut detector = self.detector.lock();
             let mut is_changed = detector.remove_expired(self.environment.runtime.get_wall_time_ns());
             for (head, base, time_ns, is_pulled) in queue {
+                let Some((file_key, entry)) = head.get_file_key().zip(get_newest_entry(&head)) else { continue };
                 // A server that catches up pulls the ordinary work of days within seconds. One under load pulls a few heads.
-                if let Some((file_key, entry)) = head.get_file_key().zip(get_newest_entry(&head))
-                    && (!is_pulled || detector.has_rapid_series(entry.author, time_ns))
-                {
+                if !is_pulled || detector.has_rapid_series(entry.author, time_ns) {
                     is_changed |= detector.add_version(file_key, base.as_ref(), entry.clone(), time_ns);
                 }
+                detector.count_restored_file(base.as_ref(), entry, time_ns);
             }
             if is_changed {
                 self.environment.database.put_value(MASS_CHANGES, [], &detector.series);
