@@ -50,6 +50,8 @@ pub struct Part {
     pub removed_record: Option<Record>,
     /// For a deleted file, the part at the path from which the user had renamed it.
     pub successor: Option<Box<Part>>,
+    /// For a new file of a moved shapefile, the part at its old path.
+    pub move_source: Option<Box<Part>>,
 }
 
 impl Part {

@@ -67,3 +67,20 @@ async fn mount_and_other_interfaces_report_quota_and_read_only_and_keep_refused_
     assert_eq!(ana.run_script("meshdrive cat north/synced; meshdrive cat north/new | tail -c 4").await?, "edit\nedit");
     Ok(())
 }
+
+#[tokio::test]
+async fn sync_moves_a_shapefile_in_a_full_volume() -> Result<()> {
+    let (fleet, ana, _) = launch_drive().await?;
+    fleet.create_volume("north", None).await?;
+    ana.retry_script("meshdrive ls north").await?;
+    let sync = "meshdrive sync job north --once";
+    ana.run_script(&format!("mkdir -p job/draft; for e in dbf shp shx; do echo $e > job/draft/sites.$e; done; {sync}"))
+        .await?;
+    let admin = User::create(Some(fleet.peers[0].data_directory.clone()))?;
+    admin.run_script("meshdrive volume set north --quota 12KiB").await?;
+    ana.retry_script("meshdrive volume list | grep '12.0 KiB.*12.0 KiB'").await?;
+    ana.run_script(&format!("mv job/draft/* job; {sync}; {sync}")).await?;
+    let files = ana.run_script("meshdrive get -r --consistency latest north copy >&2; grep -r . copy | sort").await?;
+    assert_eq!(files, "copy/sites.dbf:dbf\ncopy/sites.shp:shp\ncopy/sites.shx:shx\n");
+    Ok(())
+}

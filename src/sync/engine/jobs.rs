@@ -136,6 +136,7 @@ impl Engine {
             ancestor: Ancestor::find(&self.roots, &self.tree, key, self.root_entry_id)?,
             removed_record: None,
             successor: None,
+            move_source: None,
         })
     }
 
@@ -158,6 +159,7 @@ impl Engine {
             self.record_departures(&action)?;
             if let Action::Push(_) = action {
                 self.link_parts(&mut parts)?;
+                self.link_move_sources(&mut parts);
             }
             let executor = self.executor.clone();
             self.jobs.tasks.spawn(async move {

@@ -10,7 +10,7 @@ use super::Engine;
 use crate::sync::Part;
 use crate::sync::local_entries::read_accessed_ns;
 use crate::sync::model::keys::Key;
-use crate::sync::model::names::list_unit_keys;
+use crate::sync::model::names::{list_unit_keys, parse_shapefile_part};
 use crate::sync::model::{Action, Kind, Node, Record, ReplacedVersion, UNKNOWN_NUMBER, Update, add_replaced_version};
 
 fn get_file_record(node: &Node) -> Option<&Record> {
@@ -98,6 +98,38 @@ impl Engine {
             }
         }
         Ok(())
+    }
+
+    /// If the `parts` of a push are all files of a shapefile that the user has moved, gives each the part at its old path.
+    pub(super) fn link_move_sources(&self, parts: &mut [Part]) {
+        if parse_shapefile_part(&parts[0].key).is_none() || parts.iter().any(|part| part.node.record.is_some()) {
+            return;
+        }
+        let is_source = |node: &Node, part: &Part| {
+            let identities = get_file_record(node).zip(part.get_local_file());
+            node.match_kind(Kind::File) == [false, true, true]
+                && !node.has_remote_change()
+                && identities.is_some_and(|(record, local)| record.stamp.identity == local.stamp.identity)
+        };
+        let Some(first_part) = parts.iter().find(|part| part.get_local_file().is_some()) else { return };
+        let Some((first_key, _)) = self.tree.iterate_unsettled().find(|(_, node)| is_source(node, first_part)) else {
+            return;
+        };
+        let keys = list_unit_keys(first_key);
+        let is_moved = |(key, part): (&Key, &Part)| {
+            let node = self.tree.get_node(key);
+            !self.jobs.busy_keys.contains(key)
+                && (is_source(node, part) || node.get_kinds() == [None; 3] && part.node.local.is_none())
+        };
+        if keys.len() != parts.len()
+            || self.tree.get_volume_key(first_key) != self.tree.get_volume_key(&parts[0].key)
+            || !keys.iter().zip(&*parts).all(is_moved)
+        {
+            return;
+        }
+        for (key, part) in keys.iter().zip(parts).filter(|(_, part)| part.node.local.is_some()) {
+            part.move_source = self.create_part(key).ok().map(Box::new);
+        }
     }
 
     /// Turns each move among `actions` that would give a file the path of a lost record into a save, which has evidence.

@@ -81,6 +81,12 @@ impl<'a> Snapshot<'a> {
         self.hash != self.part.get_predecessor().map(|record| record.hash)
     }
 
+    /// Returns the part from which the user has moved this content.
+    fn get_move_source(&self) -> Option<&'a Part> {
+        let source = self.part.move_source.as_deref()?;
+        (source.node.record.as_ref().map(|record| record.hash) == self.hash).then_some(source)
+    }
+
     pub fn get_base_reading(&self) -> BaseReading {
         let states = self.part.get_predecessor().zip(self.part.get_local_file());
         states.map_or(BaseReading::Unknown, |(record, local)| record.assess_reading(&local.stamp, self.accessed_ns))
@@ -239,8 +245,14 @@ impl Executor {
         // It fails after a rename, which must not leave a save without its record.
         let has_changes = !changed.is_empty();
         run_blocking(parts, move |parts| sync_parts(parts, has_changes)).await?;
-        let versions = self.save_snapshots(&changed, &plan, parent_id).await?;
         let mut effects = Effects::default();
+        let versions = match self.save_snapshots(&changed, &plan, parent_id).await {
+            Err(error) if matches!(error.downcast_ref(), Some(DriveError::QuotaExceeded(_))) => {
+                let sources = changed.iter().map(|snapshot| snapshot.get_move_source()).collect::<Option<Vec<_>>>();
+                self.save_with_deletions(&changed, &sources.ok_or(error)?, &plan, parent_id, &mut effects).await?
+            }
+            result => result?,
+        };
         for copy in &versions[changed.len()..] {
             let key =
                 join_key(split_key(&saved_parts[0].key).0, copy.path.iterate_names().next_back().unwrap_or_default());
@@ -270,6 +282,28 @@ impl Executor {
             }
         }
         Ok(effects)
+    }
+
+    /// Saves the `snapshots` of a moved shapefile and deletes their `sources` in one file set, which needs no quota. Returns
+    /// the versions of [`Self::save_snapshots`], and adds the deletions to `effects`.
+    async fn save_with_deletions(
+        &self,
+        snapshots: &[&Snapshot<'_>],
+        sources: &[&Part],
+        plan: &SavePlan,
+        parent_id: Option<DirectoryId>,
+        effects: &mut Effects,
+    ) -> Result<Vec<VersionInfo>> {
+        let deletions = try_join_all(sources.iter().map(|part| Snapshot::read(part))).await?;
+        let source_parts = Vec::from_iter(sources.iter().map(|part| (*part).clone()));
+        check_local_parts(&source_parts, Sharing::Readers)?;
+        let all_snapshots = Vec::from_iter(snapshots.iter().copied().chain(&deletions));
+        let mut versions = self.save_snapshots(&all_snapshots, plan, parent_id).await?;
+        for (part, version) in sources.iter().zip(versions.drain(snapshots.len()..all_snapshots.len())) {
+            effects.updates.extend([Update::Record(part.key.clone(), None), part.create_observation(Some(version))]);
+            effects.notices.push(Notice::new(Change::SavedDeletion, part));
+        }
+        Ok(versions)
     }
 
     /// Returns the mark for `part`, if it is a new file with the name of this member's refused edit.
