@@ -88,8 +88,12 @@ impl PinDirectories {
         let whole = Vec::from_iter(self.unrecorded.extract_if(.., is_whole));
         let has_changes = !whole.is_empty();
         for (link, entry) in whole {
+            let is_complete = !incomplete.contains(&self.directories[&link]);
             self.recorded.extend(entry.directory_id);
             pins.record_directory((pin, link), entry);
+            if is_complete {
+                pins.end_nested_trees((pin, link));
+            }
         }
         has_changes
     }

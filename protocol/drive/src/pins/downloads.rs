@@ -141,7 +141,13 @@ impl Pins {
                 is_file && ancestor.is_some_and(|ancestor| self.covers_file(ancestor, file_key))
             }
         };
-        self.active.lock().iter().filter(lacks_part).map(|(&pin, _)| pin).collect()
+        self.active
+            .lock()
+            .iter()
+            .filter(|(_, active)| !active.has_moved())
+            .filter(lacks_part)
+            .map(|(&pin, _)| pin)
+            .collect()
     }
 
     /// Returns the pins with a version of `file_key` that reads may return only until `version` is returned.
@@ -204,7 +210,9 @@ impl Pins {
             return false;
         }
         for ((pin, file_key), DownloadedFile { version, guard, known_root, .. }) in files {
-            let Some(active_pin) = active.get(&pin).filter(|_| version.is_file()) else { continue };
+            let Some(active_pin) = active.get(&pin).filter(|active| version.is_file() && !active.has_moved()) else {
+                continue;
+            };
             let root = version.entry.content.as_ref().map(|content| content.root);
             let file = PinnedFile { file_key, version: version.entry.version, size: version.manifest.size, root };
             let mut progress = active_pin.progress.lock();

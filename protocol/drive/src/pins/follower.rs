@@ -632,7 +632,11 @@ impl PinFollower {
 
 impl Pins {
     fn count_pins_with_file(&self, file_key: FileKey) -> usize {
-        self.active.lock().keys().filter(|&&pin| self.trees.get_file(pin, file_key).is_some()).count()
+        let active = self.active.lock();
+        active
+            .iter()
+            .filter(|&(&pin, active)| !active.has_moved() && self.trees.get_file(pin, file_key).is_some())
+            .count()
     }
 }
 

@@ -82,6 +82,14 @@ struct ActivePin {
     follower: Task<()>,
 }
 
+impl ActivePin {
+    /// Returns whether another pin succeeds this one. It then follows no change, so its rows only retain content: it
+    /// takes no further version, and no read may fall back to a version because of it.
+    fn has_moved(&self) -> bool {
+        self.progress.lock().successor.is_some()
+    }
+}
+
 fn get_seal_position(pin: PathHash) -> (FileKey, u64) {
     (FileKey { directory: DirectoryId::INTERNAL, name_hash: NameHash(pin.0) }, 0)
 }
@@ -161,7 +169,7 @@ impl Pins {
             .active
             .lock()
             .values()
-            .filter(|pin| pin.progress.lock().successor.is_none())
+            .filter(|pin| !pin.has_moved())
             .map(|pin| pin.progress.lock().describe_pin(&pin.path, self.is_verified()))
             .collect();
         for pin in &mut pins {
@@ -183,10 +191,10 @@ impl Pins {
         self.active.lock().values().any(|pin| path.starts_with(&pin.path) || is_parent_of(&pin.path))
     }
 
-    /// Makes the metadata reader forget the pinned version of `file_key`, unless an active pin still has the file.
+    /// Makes the metadata reader forget the pinned version of `file_key`, unless a pin that follows the file still has it.
     fn release_file(&self, file_key: FileKey) {
         let active = self.active.lock();
-        if active.keys().all(|&pin| self.trees.get_file(pin, file_key).is_none()) {
+        if active.iter().all(|(&pin, active)| active.has_moved() || self.trees.get_file(pin, file_key).is_none()) {
             self.metadata_reader.record_unpinned(file_key);
         }
     }

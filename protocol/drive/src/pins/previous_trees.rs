@@ -258,6 +258,14 @@ impl Pins {
         self.previous_trees.changed_links.lock().insert(link);
     }
 
+    /// Ends the previous trees at `link` of the pins within `pin`, which has all of their files in the link's new directory.
+    pub(super) fn end_nested_trees(&self, tree @ (pin, link): TreeId) {
+        let is_current = self.get_directory(tree).is_some_and(|row| !self.has_departed(&row));
+        let path = self.active.lock().get(&pin).map(|active| active.path.clone()).filter(|_| is_current);
+        let nested_pins = path.iter().flat_map(|path| self.list_pins_where(|pinned| pinned.starts_with(path)));
+        nested_pins.filter(|&nested| nested != pin).for_each(|nested| _ = self.end_previous_tree((nested, link)));
+    }
+
     fn has_departed(&self, row: &PinnedDirectory) -> bool {
         self.get_newest_entry(row.link).is_some_and(|newest| get_directory_id(&newest) != row.entry.directory_id)
     }

@@ -41,6 +41,7 @@ impl Pins {
         }
         progress.lock().successor = Some(new_pin);
         let end_time = self.environment.get_time() + REPLACEMENT_PERIOD;
+        let mut has_released_files = false;
         loop {
             self.environment.sleep(POLL_INTERVAL).await;
             self.preserve_trees();
@@ -48,6 +49,11 @@ impl Pins {
             if new_ancestor != ancestor || progress.lock().successor.is_none() {
                 progress.lock().successor = None;
                 return Ok(());
+            }
+            // The successor may have given up a file before this pin counted as moved.
+            if !has_released_files && self.has_taken_over(new_pin, pin) {
+                self.trees.iterate_files(pin).for_each(|file| self.release_file(file.file_key));
+                has_released_files = true;
             }
             if self.environment.get_time() >= end_time && self.has_taken_over(new_pin, pin) {
                 // The removal cancels the task that runs this function.

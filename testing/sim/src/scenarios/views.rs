@@ -125,6 +125,23 @@ fn pin_drops_a_file_that_changes_just_before_its_directory_leaves() {
 }
 
 #[test]
+fn pin_that_has_moved_withholds_nothing_under_its_old_path() {
+    // A file set saves a file at the old path, together with one in the new pin.
+    assert_trace(
+        "save job/plan; pin job/plan; complete_pins; disconnect; move job done; save job/notes; reconnect;
+         set job/plan done/plan; sleep 3000; save job/plan; compare local",
+    );
+}
+
+#[test]
+fn complete_pin_ends_the_previous_tree_of_a_pin_within_it() {
+    assert_trace(
+        "save job/plan; pin job/plan; complete_pins; delete job/plan; read job/plan latest; disconnect; move job old;
+         save job/plan; pin_and_cut_power job",
+    );
+}
+
+#[test]
 fn stream_that_begins_during_an_outage_gets_the_version_that_a_listing_has_lacked() {
     // The server has published the version to an earlier stream, or has had none.
     for first_step in ["watch newest", "sleep 0"] {

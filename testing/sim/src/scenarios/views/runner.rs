@@ -401,14 +401,14 @@ impl Runner {
     fn compare_drive(&mut self, options: ReadOptions) -> StepResult {
         self.complete_pins()?;
         for consumer in &self.consumers {
-            let timeout = if consumer.options.prefer_pinned { PIN_TIMEOUT } else { VISIBILITY_TIMEOUT };
+            let timeout = if consumer.options.prefer_pinned { RELEASE_DELAY } else { VISIBILITY_TIMEOUT };
             self.wait_until(timeout, || self.check_consumer(consumer))?;
         }
         let pins = self.get_drive(self.reader).pins.list_pins();
         let is_pinned = |directory: &&String| pins.iter().any(|pin| is_within(directory, pin.path.as_str()));
         let pinned_options = ReadOptions { prefer_pinned: true, ..ReadOptions::default() };
         for directory in self.model.directories.iter().filter(|_| !pins.is_empty()) {
-            self.wait_until(PIN_TIMEOUT, || self.compare_listing(directory, pinned_options))?;
+            self.wait_until(RELEASE_DELAY, || self.compare_listing(directory, pinned_options))?;
         }
         if !pins.is_empty() {
             self.simulation.run_for(RELEASE_DELAY);
