@@ -14,7 +14,7 @@ Removing the old pin at once was rejected on paper: a program may replace a dire
 
 **Cost.** One pass over the old pin's rows after a move.
 
-**Tests.** `pin_that_has_moved_withholds_nothing_under_its_old_path` and `complete_pin_ends_the_previous_tree_of_a_pin_within_it`. The generated traces had hidden the first, because they waited 60 s for a pinned listing. They now wait 25 s.
+**Tests.** `pin_that_has_moved_withholds_nothing_under_its_old_path` and `complete_pin_ends_the_previous_tree_of_a_pin_within_it`. The generated traces waited 60 s for a pinned listing, which was too long to show the first. They now wait 25 s.
 
 ## The other observations of K154
 
