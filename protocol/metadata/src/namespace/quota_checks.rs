@@ -6,7 +6,7 @@ use bytesize::ByteSize;
 use meshdrive_core::interface::{DriveError, DriveResult};
 use meshdrive_core::volumes::Volume;
 
-use crate::namespace::quotas::{QuotaReservation, round_size};
+use crate::namespace::quotas::{Growth, QuotaReservation, round_size};
 use crate::namespace::writes::WriteOrigin;
 use crate::namespace::{PendingWrite, PredictedHead};
 
@@ -42,15 +42,21 @@ impl PendingWrite<'_> {
     pub fn try_reserve_quota(&self, growth_bytes: u64) -> bool {
         let Some((volume, quota_bytes)) = self.find_quota(growth_bytes) else { return true };
         let (namespace, mut reservation) = (self.namespace, self.quota_reservation.lock());
-        if reservation.as_ref().is_some_and(|it| it.volume == volume.id && it.byte_count >= growth_bytes) {
+        let (known_bytes, now) = (namespace.metadata_reader.get_known_usage(&volume), namespace.environment.get_time());
+        let has_room = |growth: &Growth, added_bytes| {
+            let parts = [growth.ended_bytes - growth.reported_bytes, growth.reserved_bytes, added_bytes];
+            known_bytes.is_some_and(|bytes| parts.into_iter().fold(bytes, u64::saturating_add) <= quota_bytes)
+        };
+        // Other peers do not know of a reservation, and may have filled the volume during the upload.
+        if reservation.as_ref().is_some_and(|it| it.volume == volume.id && it.byte_count >= growth_bytes)
+            && has_room(namespace.own_growth.0.lock().entry(volume.id).or_default().advance_time(now), 0)
+        {
             return true;
         }
         *reservation = None;
         let mut volumes = namespace.own_growth.0.lock();
-        let growth = volumes.entry(volume.id).or_default().advance_time(namespace.environment.get_time());
-        let Some(known_bytes) = namespace.metadata_reader.get_known_usage(&volume) else { return false };
-        let parts = [known_bytes, growth.ended_bytes - growth.reported_bytes, growth.reserved_bytes, growth_bytes];
-        let fits = parts.into_iter().fold(0, u64::saturating_add) <= quota_bytes;
+        let growth = volumes.entry(volume.id).or_default().advance_time(now);
+        let fits = has_room(growth, growth_bytes);
         if fits {
             growth.reserved_bytes += growth_bytes;
             let (own_growth, environment) = (namespace.own_growth.clone(), namespace.environment.clone());

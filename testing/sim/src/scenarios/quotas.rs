@@ -2,7 +2,7 @@
 
 use meshdrive_core::entry::QUOTA_BLOCK_BYTES;
 use meshdrive_core::ids::VolumeId;
-use meshdrive_core::interface::{Drive, Etag, FileSetPart, NewVolume, PartChange};
+use meshdrive_core::interface::{Body, Drive, Etag, FileSetPart, NewVolume, PartChange};
 
 use super::*;
 
@@ -140,6 +140,28 @@ fn laptop_learns_of_other_writers_and_asks_no_server_while_there_is_room() {
     fixture.simulation.run_for(DEFAULT_TIMEOUT * 2);
     fixture.simulation.clear_message_filter();
     assert_refused(fixture.save(LAPTOP, "last", 1, None));
+}
+
+#[test]
+fn upload_is_refused_if_another_peer_fills_the_volume_before_its_end() {
+    let (fixture, size) = (Fixture::start(2000), 1280 * BLOCK);
+    let (services, path) = (fixture.cluster.get_services(LAPTOP).unwrap(), parse_path("north/slow"));
+    let environment = services.environment.clone();
+    let generate_piece = move |index| {
+        let environment = environment.clone();
+        async move {
+            environment.sleep(Duration::from_secs(1)).await;
+            Ok(Bytes::from(vec![index; size / 40]))
+        }
+    };
+    let body = Body { length: Some(size as u64), stream: stream::iter(0..40).then(generate_piece).boxed() };
+    let upload = services.write_file(&path, WriteMode::Replace, body, WriteOptions::default());
+    let fill_volume = async {
+        services.environment.sleep(Duration::from_secs(10)).await;
+        fixture.write(SERVER, "fast", WriteMode::Replace, size, WriteOptions::default()).await.unwrap();
+    };
+    assert_refused(fixture.simulation.block_on(futures::future::join(upload, fill_volume)).0);
+    fixture.assert_used_blocks(1280);
 }
 
 #[test]
