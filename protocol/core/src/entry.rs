@@ -225,6 +225,9 @@ pub struct Manifest {
     /// A later version keeps them unless its write replaces them.
     #[serde(skip)]
     pub extended_attributes: ExtendedAttributes,
+    /// The newest earlier version that is the tombstone of a move or a file set, or 0. The file before it may have another name.
+    #[serde(skip)]
+    pub last_move_version: Version,
 }
 
 /// An optional field of a [`Manifest`]. The list of those that are present is sealed after the other fields.
@@ -241,6 +244,7 @@ enum OptionalField {
     KeptBytes(u64),
     BootDigest([u8; 8]),
     ExtendedAttributes(Vec<(String, Bytes)>),
+    LastMoveVersion(Version),
 }
 
 /// A [`Manifest`] encrypted under one version of the drive key, and bound to its file key and version.
@@ -280,6 +284,7 @@ impl Manifest {
             self.boot_digest.map(OptionalField::BootDigest),
             (!self.extended_attributes.is_empty())
                 .then(|| OptionalField::ExtendedAttributes(self.extended_attributes.0.clone())),
+            (self.last_move_version > 0).then_some(OptionalField::LastMoveVersion(self.last_move_version)),
         ];
         let mut bytes = encode(&Vec::from_iter(fields.into_iter().flatten()));
         bytes.extend((bytes.len() == size_of::<RequestFingerprint>()).then_some(0));
@@ -303,6 +308,7 @@ impl Manifest {
                 OptionalField::KeptBytes(kept_bytes) => self.kept_bytes = kept_bytes,
                 OptionalField::BootDigest(digest) => self.boot_digest = Some(digest),
                 OptionalField::ExtendedAttributes(values) => self.extended_attributes.0 = values,
+                OptionalField::LastMoveVersion(version) => self.last_move_version = version,
             }
         }
         Ok(self)

@@ -171,6 +171,7 @@ fn build_first_roster(spec: &DriveSpec, drive_id: DriveId) -> Result<Roster, Ros
         recovery_versions: Vec::new(),
         lossy_recovery_versions: Vec::new(),
         recovered_key_version: 0,
+        shard_recovery_key_versions: Default::default(),
         purged_versions: Default::default(),
         capacities: Default::default(),
         merge_generations: BTreeSet::new(),

@@ -11,7 +11,7 @@ use futures::stream::FuturesUnordered;
 use meshdrive_consensus::paxos::{BuildContext, CommitError, CommitRequest, ConsensusError, Draft, LeaseClaim};
 use meshdrive_core::codec::encode;
 use meshdrive_core::content::TreeRoot;
-use meshdrive_core::environment::{Method, Request, Table};
+use meshdrive_core::environment::{Method, Request, Table, WriteBatch};
 use meshdrive_core::ids::{FileKey, PeerId, RequestId, Signature, Version};
 use meshdrive_core::record::{Expiry, LogId, Record, compute_expiry_digest};
 use serde::{Deserialize, Serialize};
@@ -192,6 +192,12 @@ impl Repair {
             let uptime = self.retention_states.get_uptime();
             database.put_value(OBSERVATIONS, key, &Observation { file_key, version, uptime });
         }
+    }
+
+    /// Deletes in `batch` the observations of `file_key`, whose head is undone. Their version numbers are used again.
+    pub(crate) fn delete_undone_observations(&self, file_key: FileKey, batch: &mut WriteBatch) {
+        let rows = self.environment.database.iterate_prefix::<Observation>(OBSERVATIONS, encode(&file_key));
+        rows.for_each(|(key, _)| batch.delete(OBSERVATIONS, key));
     }
 
     /// Deletes the observations of expired versions.

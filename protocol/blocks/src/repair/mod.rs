@@ -5,7 +5,8 @@
 //! keeps a report (`replica_reports`). The old versions of a file with many then go to the `archive`, which later
 //! passes check as a whole. Between the regular passes, a `baseline` limits the work to the files that have changed.
 //! `surplus` releases the copies beyond the replicas, and `rebalancing` moves shares to emptier servers.
-//! `off_site_copies` sends the content of a home to another site, which remembers its `off_site_versions`.
+//! `off_site_copies` sends the content of a home to another site, which remembers its `off_site_versions`. A recovery
+//! continues from the `continuable_versions` among those.
 
 mod adoption;
 mod archive;
@@ -13,6 +14,7 @@ mod baseline;
 mod checkpoints;
 mod collection;
 mod confirmation;
+mod continuable_versions;
 mod copy_queue;
 mod deltas;
 mod disk_problems;
@@ -56,7 +58,7 @@ use meshdrive_core::roster::PeerKind;
 use meshdrive_roster::RosterStore;
 use parking_lot::Mutex;
 
-pub use self::file_recovery::{Rollback, RollbackPage};
+pub use self::file_recovery::{Rollback, RollbackKind, RollbackPage};
 pub use self::home_reports::HomeReport;
 pub use self::object_search::FoundTrees;
 pub use self::problems::ReplicaSurvey;
@@ -167,6 +169,14 @@ impl Repair {
                 repair.reported_files.lock().insert(file_key);
                 repair.report_home_file(file_key);
                 repair.surplus_queue.lock().add_file(file_key, surplus::Reason::Written, repair.environment.get_time());
+            }));
+            let hook = Arc::downgrade(&repair);
+            repair.heads.add_write_hook(Box::new(move |previous_head, head, batch| {
+                hook.upgrade().inspect(|repair| repair.follow_home_head(previous_head.map(|it| &**it), head, batch));
+            }));
+            let hook = Arc::downgrade(&repair);
+            repair.heads.add_undo_hook(Box::new(move |head, batch| {
+                hook.upgrade().inspect(|repair| repair.delete_undone_observations(head.file_key, batch));
             }));
             let stop_state = repair.take_stop_state();
             if stop_state.as_ref().is_none_or(|state| state.has_pending_adoptions) {

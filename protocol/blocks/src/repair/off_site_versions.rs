@@ -1,57 +1,47 @@
-//! Remembers the versions of a home that have an off-site copy, and selects those from which its files can continue.
+//! Remembers the versions of a home that have left its site, and what each depends on.
 //!
 //! Other sites store only heads, and the home's history ends with its site. So a holder outside the home stores each version
-//! with its content, and keeps both until a later version is *continuable*: its content is outside the home, and each
-//! transaction that it includes is continuable in the other logs too.
+//! with its content, and every server there stores the tombstones and the parts of transactions that later heads replace.
+//!
+//! A version *depends* on the other parts of its transaction, and on what its *predecessors* depend on: the previous version
+//! of the same file, and each file that its transaction removes. Neither a tombstone nor a recovery passes dependencies on.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 
 use futures::future::try_join_all;
-use futures::{StreamExt, TryFutureExt, stream};
+use futures::{StreamExt, stream};
 use meshdrive_consensus::paxos::ConsensusError;
 use meshdrive_core::content::StripeSet;
-use meshdrive_core::entry::Entry;
+use meshdrive_core::entry::{Entry, EntryKind};
 use meshdrive_core::environment::{Method, Priority, Request, Table, WriteBatch};
 use meshdrive_core::ids::{FileKey, PeerId, Version};
-use meshdrive_core::record::LogId;
+use meshdrive_core::record::{LogId, Record};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use crate::repair::confirmation::CONFIRMATION_TIMEOUT;
-use crate::repair::retention_states::EvaluatedReference;
-use crate::repair::server_view::ServerView;
+use crate::repair::continuable_versions::Purpose;
 use crate::repair::{PAGE_LENGTH, Repair, STEP_TIMEOUT};
 
 /// Maps a file key and the big-endian complement of a version, so that the newest comes first, to an [`OffSiteVersion`].
 const OFF_SITE_VERSIONS: Table = Table(227);
-/// The earlier parts of transactions that are read for one version. Repetitions of one file set count as one.
-const MAX_EARLIER_PARTS: usize = 64;
+/// Maps the same keys to the [`Entry`] of a tombstone, a part of a transaction, or an empty file that such a part replaces.
+const REPLACED_VERSIONS: Table = Table(226);
+/// The rows of one log in [`REPLACED_VERSIONS`] that stay although this server has no row in [`OFF_SITE_VERSIONS`] below them.
+const MIN_REPLACED_ROW_COUNT: usize = 16;
 /// Versions that are stored at once, each of which may need a round trip to its home.
 const CONCURRENT_VERSIONS: usize = 32;
 
-/// A version that this server holds outside its home, or a deletion on which such a version depends.
+/// A version that a server knows outside its home.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct OffSiteVersion {
-    entry: Entry,
-    /// The lowest version of each other log that includes the transactions of this version and of earlier ones.
-    dependencies: BTreeMap<FileKey, Version>,
+    pub entry: Entry,
+    /// The parts on which this version depends. Of several in one segment of a log, it has the last.
+    pub dependencies: BTreeSet<(FileKey, Version)>,
 }
 
-impl OffSiteVersion {
-    fn new(entry: Entry) -> Self {
-        let dependencies = list_other_parts(&entry).collect();
-        Self { entry, dependencies }
-    }
-
-    fn add_dependencies(&mut self, dependencies: impl IntoIterator<Item = (FileKey, Version)>) {
-        for (file_key, version) in dependencies {
-            let known_version = self.dependencies.entry(file_key).or_default();
-            *known_version = version.max(*known_version);
-        }
-    }
-}
-
-fn list_other_parts(entry: &Entry) -> impl Iterator<Item = (FileKey, Version)> {
+pub(crate) fn list_other_parts(entry: &Entry) -> impl Iterator<Item = (FileKey, Version)> {
     let parts = entry.transaction.iter().flat_map(|transaction| &transaction.other_parts);
     parts.copied().filter(|(file_key, _)| !file_key.is_internal())
 }
@@ -60,24 +50,41 @@ fn encode_key(file_key: FileKey, version: Version) -> Vec<u8> {
     [&file_key.to_bytes()[..], &(!version).to_be_bytes()].concat()
 }
 
-/// Asks for the newest version that the receiver knows below each given one, and for the stripes that it retains of it.
+/// Asks for the newest version that the receiver knows below each given one.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct VersionsRequest(Vec<(FileKey, Version)>);
+pub(crate) struct VersionsRequest(pub Vec<(FileKey, Version)>);
+
+/// What one server knows of one log.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct HeldVersions {
+    /// That version, and the stripes that the server retains of it.
+    pub newest: Option<(OffSiteVersion, StripeSet)>,
+    /// The versions of its stored tombstones, if the request has no bound.
+    pub tombstone_versions: Vec<Version>,
+}
 
 impl Request for VersionsRequest {
     const METHOD: Method = Method::LIST_OFF_SITE_VERSIONS;
-    type Reply = Vec<Option<(OffSiteVersion, StripeSet)>>;
+    type Reply = Vec<HeldVersions>;
 
     fn get_priority(&self) -> Priority {
         Priority::Interactive
     }
 }
 
-pub(crate) struct Selection {
-    /// The newest continuable version of each examined log, if it has one.
-    pub versions: BTreeMap<FileKey, Option<Entry>>,
-    /// Each log with a complete version that is not continuable, and a log in which that version lacks a part.
-    pub links: BTreeSet<(FileKey, FileKey)>,
+/// Where the search for dependencies finds the versions that this server lacks.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Source {
+    Nowhere,
+    History,
+}
+
+/// What one version passes on to its successor.
+enum Inheritance {
+    Nothing,
+    Dependencies(BTreeSet<(FileKey, Version)>),
+    /// Those of this earlier part of a transaction, which has no row.
+    Part(Box<Entry>),
 }
 
 impl Repair {
@@ -85,6 +92,16 @@ impl Repair {
     fn load_off_site_version(&self, file_key: FileKey, end: Version) -> Option<OffSiteVersion> {
         let (prefix, cursor) = (file_key.to_bytes(), encode_key(file_key, end));
         self.environment.database.scan_prefix(OFF_SITE_VERSIONS, &prefix, Some(&cursor), 1).pop().map(|(_, row)| row)
+    }
+
+    /// Iterates over the rows of `file_key` in [`REPLACED_VERSIONS`] below `end`, newest first.
+    fn iterate_replaced_versions(&self, file_key: FileKey, end: Version) -> impl Iterator<Item = Entry> {
+        let load_below = move |end| {
+            let (prefix, cursor) = (file_key.to_bytes(), encode_key(file_key, end));
+            let mut rows = self.environment.database.scan_prefix(REPLACED_VERSIONS, &prefix, Some(&cursor), 1);
+            rows.pop().map(|(_, entry): (_, Entry)| entry)
+        };
+        std::iter::successors(load_below(end), move |entry| load_below(entry.version))
     }
 
     pub(crate) fn has_off_site_version(&self, file_key: FileKey, version: Version) -> bool {
@@ -95,20 +112,40 @@ impl Repair {
     /// Returns whether `version` of `file_key` is stored here, and is from before a recovery of its home.
     pub(crate) fn predates_home_recovery(&self, file_key: FileKey, version: Version) -> bool {
         let roster = self.roster.get_roster();
-        let shard = roster.get_directory_shard(file_key.directory);
-        let load_version = || self.load_off_site_version(file_key, version + 1);
-        roster.merge_generations.iter().any(|&(merged_shard, _)| merged_shard == shard)
-            && load_version().is_some_and(|it| it.entry.version == version && roster.predates_lossy_recovery(&it.entry))
+        let is_older =
+            |it: OffSiteVersion| it.entry.version == version && roster.count_later_recoveries(file_key, &it.entry) > 0;
+        !roster.shard_recovery_key_versions.is_empty()
+            && self.load_off_site_version(file_key, version + 1).is_some_and(is_older)
+    }
+
+    fn is_in_remote_home(&self, file_key: FileKey) -> bool {
+        let topology = self.roster.get_topology();
+        topology.get_home_site(file_key).is_some_and(|site| Some(site) != topology.local_site)
     }
 
     /// Deletes in `batch` the stored versions of `file_key` up to `last_version`, down to one whose tree is still held.
     pub(crate) fn delete_off_site_versions(&self, file_key: FileKey, last_version: Version, batch: &mut WriteBatch) {
         let mut end = last_version.saturating_add(1);
-        while let Some(OffSiteVersion { entry, .. }) = self.load_off_site_version(file_key, end)
-            && entry.content.is_none_or(|content| self.block_service.get_reference(file_key, content.root).is_none())
-        {
+        while let Some(OffSiteVersion { entry, .. }) = self.load_off_site_version(file_key, end) {
+            if entry.content.is_some_and(|content| self.block_service.get_reference(file_key, content.root).is_some()) {
+                return;
+            }
             end = entry.version;
             batch.delete(OFF_SITE_VERSIONS, encode_key(file_key, end));
+        }
+        if let Some(bound) = self.find_replaced_bound(file_key) {
+            self.delete_replaced_versions(file_key, bound.min(last_version), batch);
+        }
+    }
+
+    /// Returns the oldest of the [`MIN_REPLACED_ROW_COUNT`] newest rows of `file_key`, if it has that many.
+    fn find_replaced_bound(&self, file_key: FileKey) -> Option<Version> {
+        Some(self.iterate_replaced_versions(file_key, Version::MAX).nth(MIN_REPLACED_ROW_COUNT - 1)?.version)
+    }
+
+    fn delete_replaced_versions(&self, file_key: FileKey, end: Version, batch: &mut WriteBatch) {
+        for entry in self.iterate_replaced_versions(file_key, end) {
+            batch.delete(REPLACED_VERSIONS, encode_key(file_key, entry.version));
         }
     }
 
@@ -117,60 +154,243 @@ impl Repair {
         let rows =
             self.environment.database.iterate_prefix::<OffSiteVersion>(OFF_SITE_VERSIONS, file_key.to_bytes().to_vec());
         rows.for_each(|(key, _)| batch.delete(OFF_SITE_VERSIONS, key));
+        self.delete_replaced_versions(file_key, Version::MAX, batch);
+    }
+
+    /// Adds to `batch`, which replaces `previous_head` by `head`, the versions that `head` hides and a recovery needs.
+    pub(crate) fn follow_home_head(&self, previous_head: Option<&Record>, head: &Record, batch: &mut WriteBatch) {
+        let (Some(file_key), Some(entry)) = (head.get_file_key(), &head.entry) else { return };
+        let previous_version = previous_head.map_or(0, Record::get_version);
+        if file_key.directory.get_volume_id().is_none() || file_key.is_internal() || entry.version <= previous_version {
+            return;
+        }
+        self.delete_reused_versions(file_key, previous_version, entry, batch);
+        let Some(previous_head) = previous_head.filter(|_| self.is_in_remote_home(file_key)) else { return };
+        // The next slot shows the outcome of an intent by its version.
+        let committed = previous_head.get_intent().map(|intent| &intent.entry).filter(|intended| {
+            head.slot == previous_head.slot + 1
+                && head.list_new_entries().first().is_some_and(|next| next.version == intended.version + 1)
+        });
+        // An empty version that a plain save replaces is usually the first step of that save.
+        let is_needed = |hidden: &&Entry| match hidden.kind {
+            EntryKind::Tombstone => true,
+            EntryKind::File => {
+                hidden.transaction.is_some()
+                    || hidden.content.is_none() && entry.get_last_part_version() > hidden.version
+            }
+            EntryKind::Directory => false,
+        };
+        for hidden in previous_head.entry.iter().chain(committed).filter(is_needed) {
+            batch.put(REPLACED_VERSIONS, encode_key(file_key, hidden.version), hidden);
+            if let Some(bound) = self.find_replaced_bound(file_key)
+                && self.load_off_site_version(file_key, bound).is_none()
+            {
+                self.delete_replaced_versions(file_key, bound, batch);
+            }
+        }
+    }
+
+    /// Deletes in `batch` the rows above `previous_version` that a recovery has undone, since `entry` uses their numbers again.
+    fn delete_reused_versions(
+        &self,
+        file_key: FileKey,
+        previous_version: Version,
+        entry: &Entry,
+        batch: &mut WriteBatch,
+    ) {
+        let roster = self.roster.get_roster();
+        if !roster.shard_recovery_key_versions.contains_key(&roster.get_directory_shard(file_key.directory)) {
+            return;
+        }
+        let load_below = |end| self.load_off_site_version(file_key, end).map(|row| row.entry);
+        let is_above = |stored: &Entry| stored.version > previous_version;
+        let versions =
+            std::iter::successors(load_below(Version::MAX), |it| load_below(it.version)).take_while(is_above);
+        for stored in versions.chain(self.iterate_replaced_versions(file_key, Version::MAX).take_while(is_above)) {
+            if roster.count_later_recoveries(file_key, &stored) > roster.count_later_recoveries(file_key, entry) {
+                for table in [OFF_SITE_VERSIONS, REPLACED_VERSIONS] {
+                    batch.delete(table, encode_key(file_key, stored.version));
+                }
+            }
+        }
     }
 
     /// Stores the newest versions of which this server has become a holder by a save, or by the move of their home.
+    ///
+    /// It repeats a failed attempt for as long as it holds the tree, also if the version is no longer the newest.
     pub(crate) async fn store_off_site_versions(self: Arc<Self>) {
-        let inbox = &self.off_site_copies.remote_files;
+        let (inbox, mut retry_time) = (&self.off_site_copies.remote_files, self.environment.get_time());
+        let failures = Mutex::new(BTreeMap::<(FileKey, Version), Entry>::new());
         loop {
-            inbox.wait_for_wakeup().await;
-            let store_newest = async |file_key| {
-                let newest = self.load_newest_reference(file_key);
-                if let Some((_, entry)) = newest.filter(|(evaluated, _)| evaluated.reference.stripes.0 != 0)
-                    && let Err(error) = self.store_off_site_version(file_key, entry).await
-                {
-                    tracing::debug!(%file_key, %error, "cannot store the version of an off-site copy");
+            if failures.lock().is_empty() {
+                inbox.wait_for_wakeup().await;
+            } else {
+                self.environment.run_with_timeout(STEP_TIMEOUT, inbox.wait_for_wakeup()).await.ok();
+            }
+            let mut versions = Vec::from_iter(self.take_home_files(inbox).into_iter().map(|file_key| (file_key, None)));
+            if self.environment.get_time() >= retry_time {
+                let failed = std::mem::take(&mut *failures.lock());
+                versions.extend(failed.into_iter().map(|((file_key, _), entry)| (file_key, Some(entry))));
+            }
+            let store_version = async |(file_key, failed): (FileKey, Option<Entry>)| {
+                let entry = failed.or_else(|| self.load_newest_reference(file_key).map(|(_, entry)| entry));
+                let Some(entry) = entry.filter(|entry| self.has_share(file_key, entry)) else { return };
+                if let Err(error) = self.store_off_site_version(file_key, entry.clone()).await {
+                    tracing::debug!(%file_key, %error, "cannot store the version of an off-site copy yet");
+                    failures.lock().insert((file_key, entry.version), entry);
                 }
             };
-            stream::iter(self.take_home_files(inbox)).for_each_concurrent(CONCURRENT_VERSIONS, store_newest).await;
+            let had_failures = !failures.lock().is_empty();
+            stream::iter(versions).for_each_concurrent(CONCURRENT_VERSIONS, store_version).await;
+            if !had_failures {
+                retry_time = self.environment.get_time() + STEP_TIMEOUT;
+            }
         }
+    }
+
+    fn has_share(&self, file_key: FileKey, entry: &Entry) -> bool {
+        let reference = entry.content.as_ref().and_then(|it| self.block_service.get_reference(file_key, it.root));
+        reference.is_some_and(|reference| reference.stripes.0 != 0)
     }
 
     /// Stores `entry` with its dependencies, without a sync, if `file_key` is in a home at another site.
     pub(crate) async fn store_off_site_version(&self, file_key: FileKey, entry: Entry) -> Result<(), ConsensusError> {
-        let topology = self.roster.get_topology();
-        let is_remote = topology.get_home_site(file_key).is_some_and(|site| Some(site) != topology.local_site);
-        if !is_remote || self.has_off_site_version(file_key, entry.version) {
+        if !self.is_in_remote_home(file_key) || self.has_off_site_version(file_key, entry.version) {
             return Ok(());
         }
-        let previous = self.load_off_site_version(file_key, entry.version);
-        let previous_version = previous.as_ref().map_or(0, |previous| previous.entry.version);
-        let (mut part_version, mut row) = (entry.previous_part_version, OffSiteVersion::new(entry));
-        for _ in 0..MAX_EARLIER_PARTS {
-            let Some(part) = self.read_entry(file_key, Some(part_version).filter(|&it| it > previous_version)).await?
-            else {
-                break;
-            };
-            row.add_dependencies(list_other_parts(&part));
-            part_version = part.previous_part_version;
-        }
-        // A deletion has no copy that would store it, and a later head hides it.
         let mut batch = WriteBatch::default();
-        let read_part =
-            |(&file_key, &version)| self.read_entry(file_key, Some(version)).map_ok(move |part| (file_key, part));
-        for (part_key, part) in try_join_all(Vec::from_iter(row.dependencies.iter().map(read_part))).await? {
-            if let Some(part) = part.filter(|part| part.content.is_none()) {
-                batch.put(OFF_SITE_VERSIONS, encode_key(part_key, part.version), &OffSiteVersion::new(part));
-            }
-        }
-        if let Some(previous) = previous.filter(|previous| !previous.dependencies.is_empty())
-            && !self.is_continuable(file_key, previous_version, &[self.environment.peer_id]).await
-        {
-            row.add_dependencies(previous.dependencies);
-        }
+        let row = self.collect_dependencies(file_key, entry, Source::History, &mut batch).await?;
         batch.put(OFF_SITE_VERSIONS, encode_key(file_key, row.entry.version), &row);
         self.environment.database.write(batch);
         Ok(())
+    }
+
+    /// Returns the row of `entry`, which is a version of a file. It adds the tombstones that it meets to `batch`.
+    ///
+    /// The row depends on no known tombstone, but on that tombstone's own parts. So it outlasts the tombstone's row.
+    async fn collect_dependencies(
+        &self,
+        file_key: FileKey,
+        entry: Entry,
+        source: Source,
+        batch: &mut WriteBatch,
+    ) -> Result<OffSiteVersion, ConsensusError> {
+        let is_recovered = self.roster.get_roster().count_later_recoveries(file_key, &entry) > 0;
+        let mut row = OffSiteVersion { entry: entry.clone(), dependencies: BTreeSet::new() };
+        let (mut visited, mut stack) = (BTreeSet::from([(file_key, entry.version)]), vec![(file_key, entry)]);
+        let mut inherited = Vec::new();
+        while let Some((log, entry)) = stack.pop() {
+            let positions = Vec::from_iter(list_other_parts(&entry).filter(|&position| visited.insert(position)));
+            let reads = positions.iter().map(|&(part_key, version)| self.find_entry(part_key, version, source));
+            let get_id = |part: &Entry| part.transaction.as_ref().map(|transaction| transaction.id);
+            for (&(part_key, version), part) in positions.iter().zip(try_join_all(Vec::from_iter(reads)).await?) {
+                match part.filter(|part| get_id(part) == get_id(&entry)) {
+                    Some(part) if part.is_tombstone() => {
+                        batch.put(REPLACED_VERSIONS, encode_key(part_key, version), &part);
+                        stack.push((part_key, part));
+                    }
+                    // The history of a working home lacks only the parts that are collected, or that a restore has undone.
+                    None if source == Source::History && !is_recovered => {}
+                    _ => row.dependencies.extend([(part_key, version)]),
+                }
+            }
+            match self.find_inheritance(log, &entry, source, batch).await? {
+                Inheritance::Nothing => {}
+                Inheritance::Dependencies(dependencies) => inherited.extend(dependencies),
+                Inheritance::Part(part) => stack.extend(visited.insert((log, part.version)).then_some((log, *part))),
+            }
+        }
+        if source == Source::History && !inherited.is_empty() {
+            let (positions, servers) = (inherited.clone().into_iter(), [self.environment.peer_id]);
+            if let Some(selection) = self.select_continuable_versions(positions, &servers, Purpose::Retention).await {
+                inherited.retain(|&(part_key, version)| !selection.is_covered(part_key, version));
+            }
+        }
+        row.dependencies.extend(inherited);
+        let mut later_part = None;
+        for part @ (part_key, version) in std::mem::take(&mut row.dependencies).into_iter().rev() {
+            let is_implied = later_part.is_some_and(|(later_key, later_version)| {
+                later_key == part_key && !self.has_tombstone(part_key, version..later_version)
+            });
+            row.dependencies.extend((!is_implied).then_some(part));
+            later_part = Some(part);
+        }
+        Ok(row)
+    }
+
+    fn has_tombstone(&self, file_key: FileKey, versions: Range<Version>) -> bool {
+        let rows = self.iterate_replaced_versions(file_key, versions.end);
+        rows.take_while(|row| row.version >= versions.start).any(|row| row.is_tombstone())
+    }
+
+    /// Returns what `entry` inherits from the earlier versions of the file that it changes or removes.
+    async fn find_inheritance(
+        &self,
+        file_key: FileKey,
+        entry: &Entry,
+        source: Source,
+        batch: &mut WriteBatch,
+    ) -> Result<Inheritance, ConsensusError> {
+        let (roster, stored) = (self.roster.get_roster(), self.load_off_site_version(file_key, entry.version));
+        let is_predecessor = |earlier: &Entry| {
+            earlier.kind == EntryKind::File
+                && roster.count_later_recoveries(file_key, earlier) == roster.count_later_recoveries(file_key, entry)
+        };
+        let stored_version = stored.as_ref().map_or(0, |row| row.entry.version);
+        let mut version = entry.previous_part_version.max(stored_version);
+        let inheritance = loop {
+            if version == 0 || self.has_tombstone(file_key, version..entry.version) {
+                return Ok(Inheritance::Nothing);
+            }
+            if let Some(row) = stored.as_ref().filter(|_| version == stored_version) {
+                if !is_predecessor(&row.entry) || row.dependencies.is_empty() {
+                    return Ok(Inheritance::Nothing);
+                }
+                break Inheritance::Dependencies(row.dependencies.clone());
+            }
+            match self.find_entry(file_key, version, source).await? {
+                Some(part) if is_predecessor(&part) => break Inheritance::Part(part.into()),
+                Some(other) => {
+                    if other.is_tombstone() {
+                        batch.put(REPLACED_VERSIONS, encode_key(file_key, version), &other);
+                    }
+                    return Ok(Inheritance::Nothing);
+                }
+                // The dependencies of the versions before an unknown part still hold.
+                None => {
+                    let earlier = self.iterate_replaced_versions(file_key, version).next();
+                    version = earlier.map_or(0, |earlier| earlier.version).max(stored_version);
+                }
+            }
+        };
+        // This server may have skipped a deletion, as during an outage.
+        if source == Source::History && version + 1 < entry.version {
+            let skipped = self.consensus.reader.read_versions(file_key, version + 1..=entry.version - 1, STEP_TIMEOUT);
+            if let Some(tombstone) = skipped.await?.into_iter().find(Entry::is_tombstone) {
+                batch.put(REPLACED_VERSIONS, encode_key(file_key, tombstone.version), &tombstone);
+                return Ok(Inheritance::Nothing);
+            }
+        }
+        Ok(inheritance)
+    }
+
+    /// Returns `version` of `file_key` from this server's head or rows, or else from `source`.
+    async fn find_entry(
+        &self,
+        file_key: FileKey,
+        version: Version,
+        source: Source,
+    ) -> Result<Option<Entry>, ConsensusError> {
+        let (database, key) = (&self.environment.database, encode_key(file_key, version));
+        let head = self.heads.get_head(LogId::File(file_key)).and_then(|head| head.entry.clone());
+        let entry = (head.filter(|head| head.version == version))
+            .or_else(|| database.get_value(REPLACED_VERSIONS, &key))
+            .or_else(|| database.get_value(OFF_SITE_VERSIONS, &key).map(|row: OffSiteVersion| row.entry));
+        if entry.is_none() && source == Source::History {
+            self.read_entry(file_key, Some(version)).await
+        } else {
+            Ok(entry)
+        }
     }
 
     /// Returns `version` of `file_key` from the head, or else from the history.
@@ -190,10 +410,14 @@ impl Repair {
         self: Arc<Self>,
         _: PeerId,
         request: VersionsRequest,
-    ) -> Vec<Option<(OffSiteVersion, StripeSet)>> {
+    ) -> Vec<HeldVersions> {
         let mut versions = Vec::new();
         for (file_key, end) in request.0.into_iter().take(PAGE_LENGTH) {
-            versions.push(self.find_held_version(file_key, end).await);
+            let rows = self.environment.database.iterate_prefix(REPLACED_VERSIONS, file_key.to_bytes().to_vec());
+            let tombstones = (end == Version::MAX).then_some(rows).into_iter().flatten();
+            let tombstone_versions =
+                tombstones.filter_map(|(_, entry): (_, Entry)| entry.is_tombstone().then_some(entry.version)).collect();
+            versions.push(HeldVersions { newest: self.find_held_version(file_key, end).await, tombstone_versions });
         }
         versions
     }
@@ -203,130 +427,31 @@ impl Repair {
         let (roster, head) = (self.roster.get_roster(), self.heads.get_head(LogId::File(file_key)));
         loop {
             let stored = self.load_off_site_version(file_key, end);
-            let stored_version = stored.as_ref().map_or(0, |stored| stored.entry.version);
-            let newest =
-                head.iter().flat_map(|head| &head.entry).find(|it| (stored_version + 1..end).contains(&it.version));
-            // The head lacks a stored version if only its attributes are new, or if this server is at the home.
-            let row = match newest.filter(|entry| entry.content.is_some()) {
-                Some(entry) => {
-                    let mut row = OffSiteVersion::new(entry.clone());
-                    row.add_dependencies(stored.into_iter().flat_map(|stored| stored.dependencies));
-                    row
-                }
-                None => stored?,
-            };
-            end = row.entry.version;
-            let stripes = match &row.entry.content {
+            // The head has no row if only its attributes are new, or if this server is at the home.
+            let head_entry = head.iter().flat_map(|head| head.entry.clone()).filter(|entry| entry.version < end);
+            let entry = (self.iterate_replaced_versions(file_key, end).take(1))
+                .chain(stored.iter().map(|row| row.entry.clone()))
+                .chain(head_entry)
+                .max_by_key(|entry| entry.version)?;
+            end = entry.version;
+            let stripes = match &entry.content {
                 None => StripeSet::ALL,
                 Some(content) if roster.is_purged(file_key, content.root, end) => continue,
                 Some(content) => self.block_service.find_retained_stripes(file_key, content.root).await,
             };
-            if stripes.0 != 0 {
-                return Some((row, stripes));
-            }
+            let row = match stored.filter(|row| row.entry == entry) {
+                _ if stripes.0 == 0 => continue,
+                Some(row) => row,
+                None if entry.kind == EntryKind::File => {
+                    let mut unused_batch = WriteBatch::default();
+                    Box::pin(self.collect_dependencies(file_key, entry, Source::Nowhere, &mut unused_batch))
+                        .await
+                        .ok()?
+                }
+                // A deletion inherits nothing, so it is undone only with another part of its own transaction.
+                None => OffSiteVersion { dependencies: list_other_parts(&entry).collect(), entry },
+            };
+            return Some((row, stripes));
         }
-    }
-
-    /// Returns the newest continuable version of each of `file_keys`, and of the logs on which those depend. Only the copies
-    /// of `servers` count, and a version that passes `is_final` counts whatever it lacks.
-    ///
-    /// Returns `None` if a server does not answer, or if a needed part is still an intent.
-    pub(crate) async fn select_continuable_versions(
-        &self,
-        file_keys: &[FileKey],
-        servers: &[PeerId],
-        is_final: impl Fn(&Entry) -> bool,
-    ) -> Option<Selection> {
-        let (mut selected, mut links) = (BTreeMap::<FileKey, Option<OffSiteVersion>>::new(), BTreeSet::new());
-        let mut ends = BTreeMap::from_iter(file_keys.iter().map(|&file_key| (file_key, Version::MAX)));
-        while !ends.is_empty() {
-            let mut queries = Vec::new();
-            for (file_key, end) in std::mem::take(&mut ends) {
-                let head = self.heads.get_head(LogId::File(file_key));
-                match head.iter().flat_map(|head| &head.entry).find(|entry| entry.version < end) {
-                    // The names in a directory do not depend on which of its files have left the site.
-                    Some(entry) if is_final(entry) || entry.directory_id.is_some() && entry.content.is_none() => {
-                        let row = OffSiteVersion { entry: entry.clone(), dependencies: BTreeMap::new() };
-                        selected.insert(file_key, Some(row));
-                    }
-                    Some(entry) if entry.content.is_none() => {
-                        selected.insert(file_key, Some(OffSiteVersion::new(entry.clone())));
-                    }
-                    _ => queries.push((file_key, end)),
-                }
-            }
-            for queries in queries.chunks(PAGE_LENGTH) {
-                for (&(file_key, _), result) in queries.iter().zip(self.fetch_held_versions(queries, servers).await?) {
-                    match result {
-                        Some((row, false)) => _ = ends.insert(file_key, row.entry.version),
-                        result => _ = selected.insert(file_key, result.map(|(row, _)| row)),
-                    }
-                }
-            }
-            let rows = || selected.iter().filter_map(|(&file_key, row)| Some((file_key, row.as_ref()?)));
-            for &file_key in rows().flat_map(|(_, row)| row.dependencies.keys()).filter(|it| !selected.contains_key(it))
-            {
-                ends.entry(file_key).or_insert(Version::MAX);
-            }
-            for (file_key, row) in rows().filter(|_| ends.is_empty()).collect::<Vec<_>>() {
-                for (&part_key, &version) in &row.dependencies {
-                    if selected[&part_key].as_ref().is_none_or(|part| part.entry.version < version) {
-                        let head = self.heads.get_head(LogId::File(part_key));
-                        let intent = head.as_ref().and_then(|head| head.get_intent());
-                        intent.is_none_or(|intent| intent.entry.version != version).then_some(())?;
-                        ends.insert(file_key, row.entry.version);
-                        links.insert((file_key, part_key));
-                    }
-                }
-            }
-        }
-        let versions = selected.into_iter().map(|(file_key, row)| (file_key, row.map(|row| row.entry))).collect();
-        Some(Selection { versions, links })
-    }
-
-    /// Returns the newest version that any of `servers` has for each query, and whether they have all of its stripes.
-    async fn fetch_held_versions(
-        &self,
-        queries: &[(FileKey, Version)],
-        servers: &[PeerId],
-    ) -> Option<Vec<Option<(OffSiteVersion, bool)>>> {
-        let request = &VersionsRequest(queries.to_vec());
-        let call = |&server| self.environment.call_while_live(&*self.liveness, server, request, CONFIRMATION_TIMEOUT);
-        let replies = try_join_all(Vec::from_iter(servers.iter().map(call))).await.ok()?;
-        let merge_replies = |(index, &(_, end)): (usize, &(FileKey, Version))| {
-            let rows = replies
-                .iter()
-                .filter_map(|reply| reply.get(index)?.as_ref())
-                .filter(|(row, _)| row.entry.version < end);
-            let mut newest = rows.clone().map(|(row, _)| row).max_by_key(|row| row.entry.version)?.clone();
-            let mut stripes = 0;
-            for (row, held_stripes) in rows.filter(|(row, _)| row.entry == newest.entry).collect::<Vec<_>>() {
-                newest.add_dependencies(row.dependencies.clone());
-                stripes |= held_stripes.0;
-            }
-            Some((newest, stripes == StripeSet::ALL.0))
-        };
-        Some(queries.iter().enumerate().map(merge_replies).collect())
-    }
-
-    /// Returns whether `version` of `file_key`, or a later one, is continuable from the copies of `servers`.
-    async fn is_continuable(&self, file_key: FileKey, version: Version, servers: &[PeerId]) -> bool {
-        let selection = self.select_continuable_versions(&[file_key], servers, |_| false).await;
-        selection.is_some_and(|selection| {
-            selection.versions[&file_key].as_ref().is_some_and(|entry| entry.version >= version)
-        })
-    }
-
-    /// Returns whether the expired tree of `evaluated` stays, because its file would continue from it without the home's site.
-    pub(crate) async fn is_needed_off_site(&self, evaluated: &EvaluatedReference, view: &ServerView) -> bool {
-        let (reference, version) = (&evaluated.reference, evaluated.state.version);
-        let Some(home) = view.get_home(reference.file_key).filter(|home| !home.is_local) else { return false };
-        let servers = Vec::from_iter(view.iterate_live_servers().filter(|server| !home.servers.contains(server)));
-        reference.stripes.0 != 0
-            && self.has_off_site_version(reference.file_key, version)
-            && !self.roster.get_roster().is_purged(reference.file_key, reference.root, version)
-            // One server usually has all copies of a home.
-            && !self.is_continuable(reference.file_key, version + 1, &[self.environment.peer_id]).await
-            && !self.is_continuable(reference.file_key, version + 1, &servers).await
     }
 }

@@ -98,10 +98,15 @@ impl Roster {
     }
 
     /// Like [`DirectoryId::derive`], but the first version of a volume's name is the volume's root directory.
+    ///
+    /// A recovery uses version numbers again, and the directory of a lost version may have survived under another name. So
+    /// each recovery of the log's shard changes the IDs.
     pub fn derive_directory_id(&self, file_key: FileKey, version: Version) -> DirectoryId {
+        let recoveries = self.shard_recovery_key_versions.get(&self.get_directory_shard(file_key.directory));
+        let key_version = recoveries.and_then(|key_versions| key_versions.last().copied()).unwrap_or(0);
         match self.find_volume_by_root(file_key).filter(|_| version == 1) {
             Some(volume) => DirectoryId::for_volume_root(volume.id),
-            None => DirectoryId::derive(file_key, version),
+            None => DirectoryId::derive(file_key, version ^ (u64::from(key_version) << 40)),
         }
     }
 }

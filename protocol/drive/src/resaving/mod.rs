@@ -84,6 +84,7 @@ pub struct Resaver {
     row_lock: Mutex<()>,
     /// The logs whose next head is written together with a row.
     pending_logs: Mutex<BTreeSet<FileKey>>,
+    rollback_plan: tokio::sync::Mutex<rollbacks::RollbackPlan>,
     new_rows: Notify,
     retained_rows: Notify,
     /// Signals that rows are retained or deleted.
@@ -129,6 +130,7 @@ impl Resaver {
             marker_time,
             row_lock,
             pending_logs,
+            rollback_plan: Default::default(),
             new_rows,
             retained_rows,
             progress,

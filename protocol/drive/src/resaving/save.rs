@@ -13,7 +13,7 @@ use meshdrive_core::environment::Priority;
 use meshdrive_core::ids::FileKey;
 use meshdrive_core::interface::{
     Attributes, Body, Consistency, DriveError, DriveResult, Etag, FileSetPart, MAX_FILE_SET_PARTS, PartChange,
-    VersionStatus, WriteMode, WriteOptions,
+    VersionRef, VersionStatus, WriteMode, WriteOptions,
 };
 use meshdrive_core::path::DrivePath;
 use meshdrive_core::record::LogId;
@@ -47,9 +47,14 @@ fn build_missing_content_error() -> DriveError {
 }
 
 /// Returns whether `original` is proven to descend from `current`, or from the undone version that `current` saves again.
+///
+/// A file that an undone move had given another name is no ancestor. Nobody has replaced it, and the move is not repeated.
 fn is_ancestor(current: &FileVersion, original: &FileVersion) -> bool {
+    let is_moved =
+        |other: &VersionRef| current.is_file() && other.etag.get_version() < original.manifest.last_move_version;
+    let versions = [current.get_reference()].into_iter().chain(current.get_original());
     current.entry.kind != EntryKind::Directory
-        && [current.get_reference()].into_iter().chain(current.get_original()).any(|other| original.includes(other))
+        && versions.filter(|other| !is_moved(other)).any(|other| original.includes(other))
 }
 
 fn has_same_tree(first: &Entry, second: &Entry) -> bool {
@@ -279,7 +284,7 @@ impl Resaver {
         true
     }
 
-    fn describe_conflict(&self, original: &Original, current: Option<&FileVersion>) -> Box<Conflict> {
+    pub(super) fn describe_conflict(&self, original: &Original, current: Option<&FileVersion>) -> Box<Conflict> {
         let roster = self.roster.get_roster();
         let other_peer = current.and_then(|current| roster.get_peer(current.entry.author));
         Box::new(Conflict {

@@ -139,7 +139,7 @@ impl Resaver {
     /// expires, does not make a local copy dispensable.
     fn predates_home_recovery(&self, version: &FileVersion) -> bool {
         let roster = self.roster.get_roster();
-        roster.predates_lossy_recovery(&version.entry)
+        roster.count_later_recoveries(version.file_key, &version.entry) > 0
             && roster.get_home_site(roster.get_directory_shard(version.file_key.directory)).is_some()
     }
 

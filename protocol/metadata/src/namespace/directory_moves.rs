@@ -120,6 +120,10 @@ impl Namespace {
                 pending_pages.extend(page.next.map(|next| (directory, Some(next), directory_length)));
                 for listed in page.entries.into_iter().filter(|listed| listed.entry.kind != EntryKind::Tombstone) {
                     let Ok(version) = self.open_version(listed.file_key, listed.entry) else { continue };
+                    // Only the repair of a cycle moves a directory that is below itself, and it removes this link.
+                    if version.get_directory_id() == Some(root) {
+                        continue;
+                    }
                     let length = directory_length + 1 + version.manifest.name.len();
                     if length > MAX_PATH_BYTES {
                         return Some(length);

@@ -3,6 +3,11 @@
 //! The two writes go to different logs, so both can succeed. Every server notices the result. The first to
 //! act recreates the directory or, if its name is taken, moves its entries to `lost+found`. If no server may write
 //! in the volume, each laptop checks the directories of its own writes.
+//!
+//! The servers also notice a directory whose move a recovery or a restore has kept only in part, and repair its
+//! [`directory_links`].
+
+mod directory_links;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
@@ -32,6 +37,8 @@ use crate::namespace::{BaseRule, FileVersion, Namespace, PendingWrite};
 
 /// Directories that may have entries although no path leads to them. Stored, so that a restart resumes the check.
 const SUSPECTED_DIRECTORIES: Table = Table(70);
+/// Maps a suspected directory to the log from which this server has last seen it leave.
+const FORMER_LINKS: Table = Table(225);
 /// The delay before a check lets records that are in flight arrive. It grows with the server's position in the roster,
 /// so that usually one server acts and the others find nothing left to do.
 const CHECK_DELAY: Duration = Duration::from_secs(1);
@@ -90,7 +97,16 @@ impl OrphanRecovery {
             }
             !self.is_linked(directory_id)
         };
-        for directory_id in parent.into_iter().chain(removed).chain(previous_id).filter(is_suspect) {
+        let is_new = change.previous_head.is_none_or(|previous| previous.get_version() != entry.version);
+        let misplaced = entry.directory_id.filter(|&id| {
+            is_server
+                && is_new
+                && entry.kind == EntryKind::Directory
+                && self.is_misplaced(id, entry.get_last_part_version() > 0)
+        });
+        let departed = previous_id.filter(|&id| is_server && entry.directory_id != Some(id) && !self.is_linked(id));
+        departed.inspect(|id| environment.database.put_value(FORMER_LINKS, id.0, &file_key));
+        for directory_id in parent.into_iter().chain(removed).chain(previous_id).filter(is_suspect).chain(misplaced) {
             self.new_suspects.lock().extend((!is_server).then_some(directory_id));
             environment.database.put_value(SUSPECTED_DIRECTORIES, directory_id.0, &directory_id);
             self.suspicions.notify(1);
@@ -99,11 +115,7 @@ impl OrphanRecovery {
 
     /// Returns whether the local heads show a directory with this ID.
     fn is_linked(&self, directory_id: DirectoryId) -> bool {
-        let is_link = |file_key| {
-            let head = self.namespace.heads.get_head(LogId::File(file_key));
-            let entry = head.as_ref().and_then(|head| self.find_current_entry(head));
-            entry.is_some_and(|entry| entry.kind == EntryKind::Directory && entry.directory_id == Some(directory_id))
-        };
+        let is_link = |file_key| self.is_link(file_key, directory_id);
         let recent_link = self.recent_links.lock().get(&directory_id).copied();
         if directory_id == directory_id.get_volume_root() || recent_link.is_some_and(is_link) {
             return true;
@@ -113,6 +125,33 @@ impl OrphanRecovery {
             self.recent_links.lock().insert(directory_id, link);
         }
         link.is_some()
+    }
+
+    fn is_link(&self, file_key: FileKey, directory_id: DirectoryId) -> bool {
+        let head = self.namespace.heads.get_head(LogId::File(file_key));
+        let entry = head.as_ref().and_then(|head| self.find_current_entry(head));
+        entry.is_some_and(|entry| entry.kind == EntryKind::Directory && entry.directory_id == Some(directory_id))
+    }
+
+    /// Returns whether several local heads may link `directory_id`. With `checks_ancestors`, it also returns whether that
+    /// holds for a directory above it, or whether those form a cycle.
+    fn is_misplaced(&self, mut directory_id: DirectoryId, checks_ancestors: bool) -> bool {
+        let (heads, mut visited) = (&self.namespace.heads, BTreeSet::new());
+        while visited.insert(directory_id) {
+            // An intent may still be aborted.
+            let may_link = |log: &FileKey| {
+                heads.get_head(LogId::File(*log)).is_some_and(|head| {
+                    let mut entries = head.entry.iter().chain(head.get_parent_intent().map(|intent| &intent.entry));
+                    entries.any(|it| it.kind == EntryKind::Directory && it.directory_id == Some(directory_id))
+                })
+            };
+            match Vec::from_iter(heads.find_directory_logs(directory_id).into_iter().filter(may_link))[..] {
+                [link] if checks_ancestors && !directory_id.is_volume_root() => directory_id = link.directory,
+                [] | [_] => return false,
+                _ => break,
+            }
+        }
+        true
     }
 
     /// Returns the entry that `head` leaves, unless the local heads cannot tell.
@@ -178,14 +217,30 @@ impl OrphanRecovery {
         if self.namespace.find_server_index().is_none() {
             return self.check_at_quorum(directory_id).await;
         }
-        if self.has_local_orphans(directory_id) {
+        let database = &self.namespace.environment.database;
+        let load_former_link = || database.get_value::<FileKey>(FORMER_LINKS, &directory_id.0);
+        let (former_link, orphan) = (load_former_link(), self.find_local_orphan(directory_id));
+        if orphan.is_some()
+            || former_link.is_some() && !self.is_linked(directory_id)
+            || self.is_misplaced(directory_id, true)
+        {
+            let saved_link = orphan.as_ref().and_then(|orphan| orphan.ancestry.list_logs(directory_id)?.pop());
+            let known_logs = Vec::from_iter(former_link.into_iter().chain(saved_link.map(|(log, _)| log)));
             self.settle_moves(directory_id).await?;
+            self.namespace.repair_directory(directory_id, &known_logs).await?;
+        }
+        if orphan.is_some() {
             return self.recover_entries(directory_id).await;
         }
-        let database = &self.namespace.environment.database;
+        if former_link.is_some() && load_former_link() == former_link {
+            database.delete_value(FORMER_LINKS, directory_id.0);
+        }
         database.delete_value(SUSPECTED_DIRECTORIES, directory_id.0);
         // A record that arrived after the first test has just had its suspicion deleted.
-        if self.has_local_orphans(directory_id) {
+        if self.find_local_orphan(directory_id).is_some()
+            || load_former_link().is_some()
+            || self.is_misplaced(directory_id, true)
+        {
             database.put_value(SUSPECTED_DIRECTORIES, directory_id.0, &directory_id);
         }
         Ok(())
@@ -202,17 +257,18 @@ impl OrphanRecovery {
         Ok(())
     }
 
-    fn has_local_orphans(&self, directory_id: DirectoryId) -> bool {
+    fn find_local_orphan(&self, directory_id: DirectoryId) -> Option<Entry> {
         let mut cursor = None;
         while !self.is_linked(directory_id) {
             let heads = self.namespace.heads.list_directory(directory_id, cursor, MAX_PAGE_LENGTH);
-            if heads.iter().filter_map(|head| head.entry.as_ref()).any(|entry| entry.kind != EntryKind::Tombstone) {
-                return true;
+            if let Some(entry) = heads.iter().filter_map(|head| head.entry.as_ref()).find(|entry| !entry.is_tombstone())
+            {
+                return Some(entry.clone());
             }
             let Some(last) = heads.last().and_then(|head| head.get_file_key()) else { break };
             cursor = Some(last.name_hash);
         }
-        false
+        None
     }
 
     async fn recover_entries(&self, directory_id: DirectoryId) -> DriveResult<()> {
@@ -258,7 +314,7 @@ impl OrphanRecovery {
             }
             // An entry that cannot be moved now must not hide the others.
             let recovery = match self.namespace.open_version(listed.file_key, listed.entry) {
-                Ok(orphan) => self.move_to_lost_and_found(&orphan).await,
+                Ok(orphan) => self.namespace.move_to_lost_and_found(&orphan).await,
                 Err(error) => Err(error),
             };
             result = recovery.and(result);
@@ -313,20 +369,24 @@ impl OrphanRecovery {
         };
         write.commit_draft(write.build_request(), build_draft).await.map(drop)
     }
+}
 
+impl Namespace {
     async fn move_to_lost_and_found(&self, orphan: &FileVersion) -> DriveResult<()> {
-        let destination = self.begin_recovered_write(orphan).await?;
+        // The version separates files that were created under one name at different times.
+        let parent = format!("{}-{}", format_directory_id(orphan.file_key.directory), orphan.entry.version);
+        let destination =
+            self.begin_recovered_write(orphan.file_key.directory, &[&parent, &orphan.manifest.name]).await?;
         let policy = ReadPolicy::new(Consistency::Latest, DEFAULT_TIMEOUT);
-        let source = self.namespace.begin_write_on(orphan)?;
-        if self.namespace.read_entry(destination.get_file_key(), policy).await?.is_some() {
-            let first =
-                self.namespace.read_past_versions(destination.get_file_key(), 1..=1, DEFAULT_TIMEOUT).await?.pop();
+        let source = self.begin_write_on(orphan)?;
+        if self.read_entry(destination.get_file_key(), policy).await?.is_some() {
+            let first = self.read_past_versions(destination.get_file_key(), 1..=1, DEFAULT_TIMEOUT).await?.pop();
             let fingerprint = first.and_then(|first| first.manifest.request_fingerprint);
             if fingerprint == Some(build_copy_operation(orphan).compute_fingerprint()) {
                 return source.commit_deletion().await.map(drop);
             }
         }
-        match self.namespace.commit_move(source, destination.clone()).await {
+        match self.commit_move(source, destination.clone()).await {
             // The lease forbids a deletion, so the file is copied now, and deleted when the lease has ended.
             Err(DriveError::LeaseHeld(_)) if orphan.is_file() => {
                 destination.with_operation(build_copy_operation(orphan)).commit_copy(orphan).await.map(drop)
@@ -335,17 +395,16 @@ impl OrphanRecovery {
         }
     }
 
-    /// Begins the write of `orphan` below the `lost+found` of its volume, or below a similar name if that is a file or is leased.
-    async fn begin_recovered_write(&self, orphan: &FileVersion) -> DriveResult<PendingWrite<'_>> {
-        let directory = format!("{:.16}", orphan.file_key.directory);
-        let roster = self.namespace.roster.get_roster();
-        let volume = roster.get_directory_volume(orphan.file_key.directory);
+    /// Begins the write of `names` below the `lost+found` of the volume of `directory_id`, or below a similar name if that is
+    /// a file or is leased.
+    async fn begin_recovered_write(&self, directory_id: DirectoryId, names: &[&str]) -> DriveResult<PendingWrite<'_>> {
+        let (directory, roster) = (format_directory_id(directory_id), self.roster.get_roster());
+        let volume = roster.get_directory_volume(directory_id);
         let prefix = volume.map_or(String::new(), |volume| format!("{}/", volume.name));
         let begin_write = async |top_name: &str| {
-            // The version separates files that were created under one name at different times.
-            let parent: DrivePath = format!("{prefix}{top_name}/{directory}-{}", orphan.entry.version).parse()?;
-            let path = parent.join(&orphan.manifest.name)?;
-            self.namespace.begin_write(&path, BaseRule::RequiredIfExists, WriteOptions::default()).await
+            let top: DrivePath = format!("{prefix}{top_name}").parse()?;
+            let path = names.iter().try_fold(top, |path, name| path.join(name))?;
+            self.begin_write(&path, BaseRule::RequiredIfExists, WriteOptions::default()).await
         };
         match begin_write(LOST_AND_FOUND).await {
             Err(DriveError::PathConflict(_) | DriveError::LeaseHeld(_)) => {
@@ -354,9 +413,7 @@ impl OrphanRecovery {
             result => result,
         }
     }
-}
 
-impl Namespace {
     /// Begins a write that is based on `base`, to which no path leads.
     pub(crate) fn begin_write_on(&self, base: &FileVersion) -> DriveResult<PendingWrite<'_>> {
         let directory = Directory::from_id(base.file_key.directory, DrivePath::ROOT);
@@ -367,6 +424,11 @@ impl Namespace {
             ..self.begin_write_at(location, BaseRule::RequiredIfExists, options)
         })
     }
+}
+
+/// Returns 16 digits that tell `directory_id` from others. All IDs of one volume have the same first half.
+fn format_directory_id(directory_id: DirectoryId) -> String {
+    hex::encode(&directory_id.0[if directory_id.get_volume_id().is_some() { 8..16 } else { 0..8 }])
 }
 
 fn build_copy_operation(orphan: &FileVersion) -> Operation {

@@ -266,6 +266,12 @@ impl Namespace {
             replaced_author: state.get_content_author().filter(|_| new_version.shows_replaced_author(state)),
             size: new_version.content.size,
             kept_bytes: new_version.content.kept_bytes,
+            last_move_version: state.current.as_ref().map_or(0, |base| {
+                match base.is_tombstone() && base.entry.transaction.is_some() {
+                    true => base.entry.version,
+                    false => base.manifest.last_move_version,
+                }
+            }),
             boot_digest: new_version.content.content.as_ref().and_then(|_| self.compute_boot_digest()),
             content_key: new_version.content.content_key.clone(),
             saved_ns: new_version.saved_ns.unwrap_or_else(|| self.environment.runtime.get_wall_time_ns()),

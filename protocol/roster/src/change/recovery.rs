@@ -104,9 +104,15 @@ impl Recovery {
         let survivors = self.list_survivors(roster);
         // Otherwise a survivor has a vote for each decided record, which the merge keeps.
         let is_lost_quorum = |set: &AcceptorSet| set.has_quorum(|server| self.is_lost(server));
-        if roster.iterate_shards().flat_map(|(_, shard)| shard.get_active_sets()).any(is_lost_quorum) {
+        let lossy_shards =
+            roster.iterate_shards().filter(|(_, shard)| shard.get_active_sets().iter().any(is_lost_quorum));
+        let lossy_shards = Vec::from_iter(lossy_shards.map(|(id, _)| id));
+        if !lossy_shards.is_empty() {
             roster.lossy_recovery_versions.push(roster.version);
             roster.recovered_key_version = roster.key_version;
+        }
+        for id in lossy_shards {
+            roster.shard_recovery_key_versions.entry(id).or_default().push(roster.key_version);
         }
         for (id, acceptor_set) in &self.acceptor_sets {
             let shard = get_shard_mut(roster, *id);

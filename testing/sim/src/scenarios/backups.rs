@@ -1,9 +1,13 @@
 //! Restores from backups that were taken just after a save.
 
+use std::collections::BTreeSet;
+
 use meshdrive_consensus::paxos::messages::Prepare;
+use meshdrive_core::interface::{Drive, ReadOptions};
 
 use super::*;
 use crate::checker::{CheckResult, ensure};
+use crate::resaves::read_file;
 
 const SERVER_COUNT: u32 = 6;
 const WRITER: PeerId = PeerId(SERVER_COUNT);
@@ -95,4 +99,37 @@ fn check_head_of_inherited_votes() -> CheckResult {
 #[test]
 fn head_that_an_epoch_has_inherited_as_votes_is_not_undone() {
     assert_eq!(check_head_of_inherited_votes(), Ok(()));
+}
+
+#[test]
+fn new_file_that_is_saved_again_does_not_replace_the_one_whose_rename_is_undone() {
+    let (simulation, topology) =
+        (Simulation::new(1), Topology { cache_sizes: &CACHE_SIZES[1..], ..build_topology(SERVER_COUNT, 1) });
+    let (cluster, _) = Cluster::start_for_restores(simulation.get_world(), build_plan(topology));
+    simulation.run_for(DEFAULT_TIMEOUT);
+    let save_file = |peer, content: &'static str, base_etag| {
+        let (services, path, body) = (cluster.get_services(peer).unwrap(), parse_path("plan"), Bytes::from(content));
+        let options = WriteOptions { base_etag, ..WriteOptions::default() };
+        let version = simulation.block_on(services.saver.save_file(&path, WriteMode::Replace, body.into(), options));
+        simulation.run_for(DEFAULT_TIMEOUT);
+        version.unwrap()
+    };
+    let old = save_file(SERVER, "old", None);
+    let backups = Vec::from_iter((0..SERVER_COUNT).map(PeerId).map(|server| (server, cluster.create_backup(server))));
+    let request =
+        MoveRequest { from: old.path, to: parse_path("renamed"), from_etag: Some(old.etag), ..Default::default() };
+    simulation
+        .block_on(cluster.get_services(WRITER).unwrap().namespace.move_entry(request, Default::default()))
+        .unwrap();
+    // The newest version does not follow the tombstone directly.
+    save_file(WRITER, "new", Some(save_file(WRITER, "draft", None).etag));
+    backups.into_iter().for_each(|(server, backup)| cluster.restore_backup(server, Some(backup), false));
+    (0..SERVER_COUNT).for_each(|server| cluster.start_peer(PeerId(server)));
+    simulation.run_for(DEFAULT_TIMEOUT * 12);
+    let (reader, options) = (cluster.get_services(SERVER).unwrap(), ReadOptions::default());
+    let page = simulation.block_on(reader.list_directory(&DrivePath::ROOT, Default::default(), options)).unwrap();
+    let read_content =
+        |name: &str| simulation.block_on(read_file(&reader, &parse_path(name), options)).unwrap().unwrap().1;
+    let contents = BTreeSet::from_iter(page.entries.iter().map(|entry| read_content(&entry.name)));
+    assert_eq!(Vec::from_iter(contents), ["new", "old"]);
 }

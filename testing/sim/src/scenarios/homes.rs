@@ -1,5 +1,7 @@
 //! The content of a home: where it is stored, how it leaves the site, and what continues without that site.
 
+mod recoveries;
+
 use std::collections::BTreeMap;
 
 use futures::TryStreamExt;
