@@ -107,7 +107,7 @@ async fn download_path(session: &Session, arguments: GetArguments) -> Result<()>
     if root.kind == FileKind::Directory {
         let mut excluded = ExcludedPaths::default();
         excluded.add_tree(&exclusions, &path, local.as_deref().unwrap_or(name.as_ref()));
-        if path.is_root() && (options.consistency == Consistency::Local || downloader.is_backup) {
+        if options.consistency == Consistency::Local || downloader.is_backup {
             excluded.set_status(session.drive.get_status().await?);
         }
         let local_root = match local {
@@ -177,7 +177,8 @@ async fn download_tree(
         is_excluded
     };
     let mut listing = TreeListing::list_once(&downloader.session.drive, root, downloader.options, &is_excluded).await;
-    let root_errors = listing.fall_back_to_directories(excluded.list_isolated_homes()).await;
+    let homes = if root.is_root() { excluded.list_isolated_homes() } else { Vec::new() };
+    let root_errors = listing.fall_back_to_directories(homes).await;
     let get_local_path =
         |path: &DrivePath| local_root.join(PathBuf::from_iter(path.iterate_names().skip(root_depth).map(escape_name)));
     // Copies that stay as they are need no agreement between the listings of their directories.
@@ -195,8 +196,9 @@ async fn download_tree(
     let listing_errors = root_errors.into_iter().chain(listing.errors).map(convert_listing_error);
     let (mut items, mut errors) = (Vec::new(), Vec::from_iter(listing_errors));
     // The listing of a home that is cut off succeeds with what had left it, which is no current backup.
-    for TreeEntry { path, .. } in &listing.entries {
-        if path.iterate_names().count() == 1 && excluded.is_cut_off(path) && !downloader.is_backup {
+    let top_paths = listing.entries.iter().map(|listed| &listed.path).filter(|path| path.iterate_names().count() == 1);
+    for path in top_paths.chain([root]) {
+        if excluded.is_cut_off(path) && !downloader.is_backup {
             let detail = "its servers are unreachable, so its copy may be out of date";
             errors.push(anyhow::Error::from(DriveError::Unavailable(detail.to_owned())).context(path.clone()));
         }

@@ -107,6 +107,20 @@ async fn transfers_of_the_root_go_on_without_a_home_and_a_move_into_it_loses_not
 }
 
 #[tokio::test]
+async fn searches_fail_instead_of_omitting_the_saves_of_a_cut_off_home() -> Result<()> {
+    let (fleet, ana, _) = launch_drive_with_home().await?;
+    ana.run_script("for name in camp/plan office/plan; do echo first | meshdrive put - $name; done").await?;
+    ana.run_script("meshdrive get -r camp earlier; meshdrive ls -r /").await?;
+    fleet.pause_sites(|site| site == HOME)?;
+    wait_until_cut_off(&ana).await?;
+    for command in ["find plan camp", "conflicts camp", "conflicts camp/plan", "log -r camp", "get -r camp earlier"] {
+        ana.run_failing_script(&format!("meshdrive {command}"), 5).await?;
+    }
+    assert_eq!(ana.run_script("meshdrive find --consistency offline plan camp").await?, "camp/plan\n");
+    ana.run_script("meshdrive find plan office | grep office/plan; meshdrive get -r office copy").await.map(drop)
+}
+
+#[tokio::test]
 async fn site_that_is_cut_off_synchronizes_its_home_within_the_root_after_a_restart() -> Result<()> {
     let (fleet, _, ben) = launch_drive_with_home().await?;
     ben.run_script(

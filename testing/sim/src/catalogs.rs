@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures::TryStreamExt;
-use meshdrive_client::trees::{list_tree, walk_changes};
+use meshdrive_client::trees::{list_tree, read_changes};
 use meshdrive_core::ids::PeerId;
 use meshdrive_core::interface::{
     ChangeFilter, DEFAULT_TIMEOUT, Drive, DriveError, DriveResult, FileId, FileKind, NamePattern, PageRequest,
@@ -46,7 +46,7 @@ async fn walk_drive(drive: &dyn Drive) -> DriveResult<Answers> {
     let files = list_entries(false).await?.into_iter().filter(|listed| listed.entry.kind == FileKind::File);
     let sizes = Vec::from_iter(files.map(|file| file.entry.manifest_size.unwrap_or(0)));
     let changes =
-        walk_changes(drive, &DrivePath::ROOT, &ChangeFilter::default(), usize::MAX, Default::default()).await?;
+        read_changes(drive, &DrivePath::ROOT, &ChangeFilter::default(), usize::MAX, Default::default()).await?;
     Ok(Answers {
         names: list_entries(true).await?.into_iter().map(describe_entry).collect(),
         changes: changes.into_iter().map(describe_change).collect(),

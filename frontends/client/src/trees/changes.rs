@@ -9,6 +9,7 @@ use meshdrive_core::interface::{
 };
 use meshdrive_core::path::DrivePath;
 
+use super::search::build_walk_options;
 use crate::history::stream_history;
 use crate::trees::list_tree;
 
@@ -18,6 +19,17 @@ const MAX_CONCURRENT_HISTORIES: usize = 128;
 ///
 /// It reads every directory and history of the tree through `drive`, for where [`Drive::query_changes`] fails.
 pub async fn walk_changes(
+    drive: &dyn Drive,
+    root: &DrivePath,
+    filter: &ChangeFilter,
+    limit: usize,
+    options: ReadOptions,
+) -> DriveResult<Vec<VersionInfo>> {
+    read_changes(drive, root, filter, limit, build_walk_options(options)).await
+}
+
+/// Like [`walk_changes`], with the consistency of `options`. So it may lack saves, and serves to test one peer's state.
+pub async fn read_changes(
     drive: &dyn Drive,
     root: &DrivePath,
     filter: &ChangeFilter,

@@ -7,6 +7,7 @@ use meshdrive_core::path::{DrivePath, fold_name};
 use serde::Serialize;
 use utoipa::ToSchema;
 
+use super::search::build_walk_options;
 use crate::trees::{ListingError, TreeEntry, list_tree, search_tree};
 
 /// A conflict copy, and the file beside which it was saved.
@@ -51,7 +52,7 @@ pub async fn list_conflicts(
     };
     let filter = NameFilter { pattern: Default::default(), is_conflict: true };
     let entries = match is_file {
-        true => list_tree(drive, directory, false, options),
+        true => list_tree(drive, directory, false, build_walk_options(options)),
         false => search_tree(drive, directory, filter, options).await,
     };
     Ok(entries.try_filter_map(move |entry| future::ok(describe_conflict(entry))))

@@ -26,7 +26,7 @@ mod walk;
 pub use meshdrive_core::interface::TreeEntry;
 
 pub use self::baseline::Baseline;
-pub use self::changes::walk_changes;
+pub use self::changes::{read_changes, walk_changes};
 pub use self::comparison::hash_content;
 pub use self::conflicts::{OpenConflict, list_conflicts};
 pub use self::copies::{CopiedUnit, CopyOptions, CopyUnit, TreeCopy};

@@ -4,7 +4,9 @@ use std::collections::BTreeSet;
 
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt, future};
-use meshdrive_core::interface::{Drive, DriveError, NameFilter, PageRequest, ReadOptions, SearchResult, TreeEntry};
+use meshdrive_core::interface::{
+    Consistency, Drive, DriveError, NameFilter, PageRequest, ReadOptions, SearchResult, TreeEntry,
+};
 use meshdrive_core::path::DrivePath;
 
 use crate::trees::{ListingError, allows_walk, list_tree};
@@ -53,8 +55,17 @@ impl ListingError {
     }
 }
 
+/// Returns the options of a listing that stands in for a catalog. Like that, it has every save that has returned, or fails.
+/// A local read would succeed without the saves of an unreachable home. Only an `offline` read may lack them.
+pub(super) fn build_walk_options(options: ReadOptions) -> ReadOptions {
+    match options.consistency {
+        Consistency::Local | Consistency::Latest => ReadOptions { consistency: Consistency::Latest, ..options },
+        Consistency::Offline => options,
+    }
+}
+
 /// Lists every directory below `root` through `drive`, and streams the entries that match `filter`.
 pub fn walk_names(drive: &dyn Drive, root: DrivePath, filter: NameFilter, options: ReadOptions) -> Matches<'_> {
     let is_match = move |entry: &TreeEntry| future::ready(filter.matches_entry(entry));
-    list_tree(drive, root, true, options).try_filter(is_match).boxed()
+    list_tree(drive, root, true, build_walk_options(options)).try_filter(is_match).boxed()
 }
