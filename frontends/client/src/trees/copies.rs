@@ -526,17 +526,28 @@ impl<'a> TreeCopy<'a> {
     }
 
     /// Runs all steps, and returns the first failure. The other units are still copied or moved after the failure of one.
-    pub async fn run_steps(mut self) -> Result<(), ListingError> {
-        let mut failures = self.create_directories().await?;
+    pub async fn run_steps(self) -> Result<(), ListingError> {
+        self.run_and_count_steps().await.1.into_iter().next().map_or(Ok(()), Err)
+    }
+
+    /// Like [`Self::run_steps`], but returns the number of files that it has copied or moved, and the failures.
+    pub async fn run_and_count_steps(mut self) -> (usize, Vec<ListingError>) {
+        let mut failures = match self.create_directories().await {
+            Ok(failures) => failures,
+            Err(failure) => return (0, vec![failure]),
+        };
         failures.append(&mut self.listing_errors);
         let copy = &self;
         let transfers = Vec::from_iter(copy.units.iter().map(|unit| async move {
             let result = async { copy.delete_sources(&copy.copy_unit(unit).await?).await }.await;
-            result.err().map(|error| ListingError { path: unit.pairs[0].path.to_string(), error })
+            let describe_failure = |error| ListingError { path: unit.pairs[0].path.to_string(), error };
+            result.map(|_| unit.iterate_sources().count()).map_err(describe_failure)
         }));
         let results = stream::iter(transfers).buffer_unordered(MAX_CONCURRENT_WRITES).collect::<Vec<_>>().await;
-        failures.extend(results.into_iter().flatten());
-        failures.extend(self.remove_directories().await);
-        failures.into_iter().next().map_or(Ok(()), Err)
+        let file_count = results.iter().flatten().sum();
+        failures.extend(results.into_iter().filter_map(Result::err));
+        // After another failure, some directory cannot be empty.
+        let removal_failures = self.remove_directories().await;
+        (file_count, if failures.is_empty() { removal_failures } else { failures })
     }
 }

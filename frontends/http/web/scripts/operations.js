@@ -1,7 +1,7 @@
 /** Creating, renaming, moving, deleting and restoring entries. */
 
 /** @import { TreeEntry, TreeReport, VersionInfo } from "#schemas" */
-import { ApiError, buildUrl, callApi, createWriteHeaders, hasCode, isOutage } from "#scripts/api.js";
+import { ApiError, buildUrl, callApi, createWriteHeaders, getNewestVersion, hasCode, isOutage } from "#scripts/api.js";
 import { describeError, formatCount, formatTime } from "#scripts/format.js";
 import { askQuestion, showMessage } from "#scripts/messages.js";
 import { SHAPEFILE_EXTENSIONS, foldPath, getParent, getShapefileStem, joinPath, validateName } from "#scripts/paths.js";
@@ -23,6 +23,24 @@ class PartialFailure extends Error {
     this.report = report;
   }
 }
+
+/** @typedef {{root_count: number, file_count: number, failed_count: number, failures: string[]}} MoveReport */
+
+/** A move between volumes that has left some of its files. */
+class PartialMove extends Error {
+  /** @param {MoveReport} report */
+  constructor({ file_count, failed_count, failures }) {
+    super(`${summarizeFailures(failures, failed_count)}. Repeating the move continues it`);
+    this.fileCount = file_count;
+  }
+}
+
+/**
+ * Concurrent moves ask their questions one after another.
+ *
+ * @type {Promise<unknown>}
+ */
+let lastMergeQuestion = Promise.resolve();
 
 /** @param {TreeReport} report */
 function countChanges(report) {
@@ -85,6 +103,7 @@ async function runBatch(entries, pastTenseVerb, operation, unitOperation) {
         }
       } catch (error) {
         changeCount += error instanceof PartialFailure ? countItems(error.report) : 0;
+        changeCount += error instanceof PartialMove ? error.fileCount : 0;
         failures.push(...unit.map((entry) => `${entry.path}: ${describeError(error)}`));
       }
     }
@@ -144,6 +163,25 @@ export async function createDirectory(parent) {
 }
 
 /**
+ * Throws if the directory `to` exists, as a move within a volume does, unless the user chooses to merge `path` into it.
+ *
+ * @param {string} path
+ * @param {string} to
+ */
+async function confirmMerge(path, to) {
+  if ((await getNewestVersion(to))?.kind === "directory") {
+    const text = "That continues an interrupted move. No file with other content is replaced.";
+    const answer = lastMergeQuestion.then(() =>
+      askQuestion({ title: `Merge ${path} into the existing ${to}?`, text, label: "Merge" }),
+    );
+    lastMergeQuestion = answer.catch(() => {});
+    if ((await answer) === null) {
+      throw new Error(`${to} exists`);
+    }
+  }
+}
+
+/**
  * Sends a move to `url`. One that enters or leaves a volume is repeated as copies and deletions.
  *
  * @param {string} url
@@ -151,7 +189,7 @@ export async function createDirectory(parent) {
  * @param {string} to
  * @returns {Promise<number | null>} The number of moved entries, or null if `url` has found nothing to move.
  */
-async function sendMove(url, { path, etag }, to) {
+async function sendMove(url, { path, etag, kind }, to) {
   const body = JSON.stringify({ from: path, to, from_etag: etag });
   try {
     const reply = await callApi("POST", url, { headers: createWriteHeaders(), body });
@@ -160,9 +198,17 @@ async function sendMove(url, { path, etag }, to) {
     if (!(error instanceof ApiError && error.problem.crosses_volumes)) {
       throw error;
     }
-    showMessage("muted", `Moving ${path} to another volume. Keep this page open…`);
-    return callApi("POST", "/web/volume-moves", { body });
   }
+  if (kind === "directory") {
+    await confirmMerge(path, to);
+  }
+  showMessage("muted", `Moving ${path} to another volume. Keep this page open…`);
+  /** @type {MoveReport} */
+  const report = await callApi("POST", "/web/volume-moves", { body });
+  if (report.failed_count > 0) {
+    throw new PartialMove(report);
+  }
+  return report.root_count;
 }
 
 /**

@@ -109,6 +109,28 @@ test("files, a shapefile and a tree are moved into a volume", async () => {
   assert.deepEqual(listLatest("leaving"), []);
 });
 
+test("a move into a volume asks before it merges directories, and counts what it has moved", async () => {
+  await startCommand("--peer", "perth-1", "volume", "create", "vault");
+  createFiles(...["a", "b", "c", "taken"].map((name) => `merging/job/${name}`));
+  await openDirectory("vault");
+  createFiles("vault/job/taken");
+  const moveDirectory = async () => {
+    await openDirectory("merging");
+    await applyToEntries("Move", "job");
+    await openDirectory("vault");
+    await clickButton("Move 1 item here");
+    await waitForText(/^Merge merging\/job into|^Moved \d items?\./);
+  };
+  await moveDirectory();
+  assert.deepEqual(listLatest("vault/job"), ["taken"]);
+  await clickButton("Cancel", page.locator("#question"));
+  await waitForText("Moved 0 items. 1 failed: merging/job: vault/job exists");
+  await moveDirectory();
+  await answerQuestion();
+  await waitForText(/^Moved 3 items\. 1 failed: .*vault\/job\/taken exists/);
+  assert.deepEqual(listLatest("merging/job"), ["taken"]);
+});
+
 test("the parts of a shapefile are moved only if all of them can be", async () => {
   const names = ["a.dbf", "a.shp", "b.dbf", "b.shp", "c.dbf", "c.shp"];
   createFiles(...names.map((name) => `maps/${name}`), "maps/target/b.dbf");
