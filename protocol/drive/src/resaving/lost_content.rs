@@ -149,6 +149,9 @@ impl Resaver {
 
     /// Uploads the content of `version` if the drive's records include it, and then returns its status.
     pub(super) async fn restore_version(&self, version: &FileVersion) -> DriveResult<VersionStatus> {
+        if self.find_undone_volume(version.file_key, &version.entry).is_some() {
+            return Ok(VersionStatus::Undone);
+        }
         let status = self.namespace.read_status(version.get_reference(), STEP_TIMEOUT).await?;
         if status == VersionStatus::Saved {
             self.restore_content(version).await?;

@@ -356,7 +356,8 @@ impl Resaver {
     /// Returns whether this peer has no access to `save`, and only suspects it or has neither its key nor its content.
     fn is_foreign(&self, save: &UndoneSave) -> bool {
         let (roster, directory) = (self.roster.get_roster(), save.file_key.directory);
-        let is_undone_volume = directory.get_volume_id().is_some_and(|id| roster.get_volume(id).is_none());
+        let is_undone_volume = directory.get_volume_id().is_some_and(|id| roster.get_volume(id).is_none())
+            || save.entries.iter().any(|entry| self.heads.find_undone_volume(save.file_key, entry).is_some());
         let is_useful = |entry: &Entry| {
             entry.content.as_ref().is_some_and(|content| self.store.contains(content.root.id))
                 || self.open_original(save.file_key, entry).is_ok()

@@ -14,7 +14,7 @@ use meshdrive_metadata::gossip::{ReadPolicy, Visibility};
 use meshdrive_metadata::namespace::FileVersion;
 
 use super::Resaver;
-use crate::undone_saves::iterate_rows;
+use crate::undone_saves::{UndoneSave, iterate_rows};
 
 /// An undone version with its decrypted manifest.
 pub(super) struct Original {
@@ -23,6 +23,9 @@ pub(super) struct Original {
     pub member: String,
     /// The closed volume in which it was saved. It is saved again in no other.
     pub closed_volume: Option<DrivePath>,
+    /// The volume in which it was saved, if a restore has undone that. The drive's logs and directories with the same IDs
+    /// are then those of an unrelated volume.
+    pub undone_volume: Option<DrivePath>,
 }
 
 /// The parent and the name of each undone directory.
@@ -81,7 +84,17 @@ impl Resaver {
         let mut entry = entry.clone();
         let is_server = |peer| current_roster.get_peer(peer).is_some_and(|peer| peer.kind == PeerKind::Server);
         entry.content.iter_mut().for_each(|content| content.holders.retain(|holder| is_server(holder.peer)));
-        Ok(Original { version: FileVersion { file_key, entry, manifest, is_damaged: false }, member, closed_volume })
+        let undone_volume = self.find_undone_volume(file_key, &entry);
+        let version = FileVersion { file_key, entry, manifest, is_damaged: false };
+        Ok(Original { version, member, closed_volume, undone_volume })
+    }
+
+    /// Returns [`Original::undone_volume`] for `entry`, which is the undone head of its row or an older version there.
+    pub(super) fn find_undone_volume(&self, file_key: FileKey, entry: &Entry) -> Option<DrivePath> {
+        file_key.directory.get_volume_id()?;
+        let has_entry = |save: &UndoneSave| save.iterate_entries().any(|it| it.manifest.salt == entry.manifest.salt);
+        let mut saves = self.iterate_rows(&file_key.to_bytes()).filter(has_entry);
+        saves.find_map(|save| save.iterate_entries().find_map(|head| self.heads.find_undone_volume(file_key, head)))
     }
 
     pub(super) fn list_undone_directories(&self) -> UndoneDirectories {
@@ -98,10 +111,10 @@ impl Resaver {
 
     /// Returns the present path of `directory`. If its creation is undone too, it continues the path of its parent.
     ///
-    /// Returns `None` if this peer knows no name of a directory on that path.
+    /// Returns `None` if this peer knows no name of a directory on that path. See [`Original::undone_volume`].
     pub(super) async fn find_directory_path(
         &self,
-        mut directory: DirectoryId,
+        (mut directory, undone_volume): (DirectoryId, Option<&DrivePath>),
         undone_directories: &UndoneDirectories,
         consistency: Consistency,
         timeout: Duration,
@@ -112,7 +125,12 @@ impl Resaver {
             // No server answers for a volume that the restore has undone.
             let has_volume =
                 directory.get_volume_id().is_none_or(|id| self.roster.get_roster().get_volume(id).is_some());
-            if has_volume && let Some(path) = self.namespace.find_directory_path(directory, policy).await? {
+            let path = match undone_volume {
+                Some(volume) => directory.is_volume_root().then(|| volume.clone()),
+                None if has_volume => self.namespace.find_directory_path(directory, policy).await?,
+                None => None,
+            };
+            if let Some(path) = path {
                 return Ok(names.iter().rev().try_fold(path, |path, name| path.join(name)).ok());
             }
             let Some((parent, name)) = undone_directories.get(&directory) else { break };

@@ -67,9 +67,10 @@ impl Resaver {
         let (directories, mut parents) = (self.list_undone_directories(), BTreeMap::new());
         for save in saves {
             let (entry, directory) = (&save.entries[0], save.file_key.directory);
-            if let Entry::Vacant(parent) = parents.entry(directory) {
-                let path =
-                    self.find_directory_path(directory, &directories, Consistency::Offline, LISTING_TIMEOUT).await;
+            let key = (directory, self.find_undone_volume(save.file_key, entry));
+            if let Entry::Vacant(parent) = parents.entry(key.clone()) {
+                let origin = (directory, key.1.as_ref());
+                let path = self.find_directory_path(origin, &directories, Consistency::Offline, LISTING_TIMEOUT).await;
                 parent.insert(path.ok().flatten().or_else(|| LOST_AND_FOUND.parse().ok()).unwrap_or_default());
             }
             let (manifest, member) = match self.open_original(save.file_key, entry) {
@@ -79,7 +80,7 @@ impl Resaver {
             let states = self.row_states.lock();
             let state = states.get(&save.key);
             infos.push(UndoneSaveInfo {
-                path: parents[&directory].join(&manifest.name).unwrap_or_else(|_| parents[&directory].clone()),
+                path: parents[&key].join(&manifest.name).unwrap_or_else(|_| parents[&key].clone()),
                 version: entry.version,
                 member,
                 saved_ns: manifest.saved_ns,

@@ -51,7 +51,7 @@ impl RollbackPlan {
 
 impl Resaver {
     /// Takes the next step of the rollbacks, or the first one if `cursor` is `None`. A group whose save fails stays as it
-    /// is, and a later series of calls repeats it.
+    /// is, and a later series of calls repeats it. So does each group in a closed volume that this peer may not read.
     pub async fn roll_back_files(&self, cursor: Option<FileId>) -> DriveResult<RollbackReport> {
         let mut plan = self.rollback_plan.lock().await;
         if cursor.is_none() {
@@ -60,7 +60,13 @@ impl Resaver {
         if !plan.is_complete {
             let page = self.repair.fetch_rollbacks(plan.cursor).await.map_err(DriveError::Unavailable)?;
             self.repair_directories(page.directories).await?;
-            page.groups.into_iter().for_each(|group| plan.add_group(group));
+            let roster = self.roster.get_roster();
+            let is_hidden =
+                |rollback: &Rollback| roster.is_hidden(self.environment.peer_id, rollback.file_key.directory);
+            page.groups
+                .into_iter()
+                .filter(|group| !group.iter().any(is_hidden))
+                .for_each(|group| plan.add_group(group));
             (plan.cursor, plan.is_complete) = (page.next_cursor.or(plan.cursor), page.next_cursor.is_none());
         }
         let (mut files, mut failure) = (Vec::new(), None);
@@ -161,8 +167,9 @@ impl Resaver {
             return Ok(None);
         }
         let directories = Default::default();
-        let parent =
-            self.find_directory_path(file_key.directory, &directories, Consistency::Latest, STEP_TIMEOUT).await?;
+        let parent = self
+            .find_directory_path((file_key.directory, None), &directories, Consistency::Latest, STEP_TIMEOUT)
+            .await?;
         let get_fallback_directory = || {
             let volume = self.roster.get_roster().get_directory_volume(file_key.directory).map(|it| it.name.clone());
             let mut names = volume.iter().map(String::as_str).chain([LOST_AND_FOUND]);

@@ -79,11 +79,13 @@ impl Resaver {
             let is_whole = self.is_whole_unit(&parts)?;
             self.save_in_directories(&parts, directories, is_whole).await?;
         }
-        for Part { original: Original { version, .. }, is_undone, .. } in &parts {
+        for Part { original: Original { version, undone_volume, .. }, is_undone, .. } in &parts {
             if *is_undone {
                 tracing::info!(file_key = %version.file_key, version.entry.version, "an undone version is saved again");
                 // An earlier restore has undone the original of a version that was itself saved again.
-                for undone in version.get_original().into_iter().chain([version.get_reference()]) {
+                let versions = version.get_original().into_iter().chain([version.get_reference()]);
+                // An undone volume has no logs.
+                for undone in versions.filter(|_| undone_volume.is_none()) {
                     self.namespace.commit_marker(undone, STEP_TIMEOUT).await?;
                 }
             }
@@ -191,8 +193,8 @@ impl Resaver {
     }
 
     async fn find_parent(&self, part: &Part, directories: &UndoneDirectories) -> DriveResult<DrivePath> {
-        let directory = part.original.version.file_key.directory;
-        match self.find_directory_path(directory, directories, Consistency::Latest, STEP_TIMEOUT).await? {
+        let origin = (part.original.version.file_key.directory, part.original.undone_volume.as_ref());
+        match self.find_directory_path(origin, directories, Consistency::Latest, STEP_TIMEOUT).await? {
             Some(path) => Ok(path),
             None if self.are_all_verified() && *directories == self.list_undone_directories() => {
                 part.original.get_fallback_directory()

@@ -181,6 +181,7 @@ impl HeadStore {
     ) {
         let Some(&UnverifiedHead { file_key, ref record, epoch }) = undone else { return write_batch(batch) };
         tracing::debug!(?file_key, record.slot, "the drive's history lacks a head of this peer");
+        self.record_volume_name(file_key, record, &mut batch);
         let undone = UndoneHead { file_key, record, epoch, current_head };
         self.undo_hooks.read().iter().for_each(|hook| hook(&undone, &mut batch));
         write_batch(batch);

@@ -26,9 +26,41 @@ fn create_closed_volume(office: &Office, name: &str) {
     office.create_volume(name, false, &[(ALICE, Write)]);
 }
 
+fn create_open_volume(office: &Office, name: &str) {
+    let (admin, request) = (office.get_peer(ADMIN), NewVolume { name: name.to_owned(), ..NewVolume::default() });
+    let volume = office.simulation.block_on(admin.membership.add_volume_row(&request, CALL_TIMEOUT)).unwrap();
+    office.simulation.block_on(admin.namespace.create_volume_root(&volume, CALL_TIMEOUT)).unwrap();
+    office.simulation.run_for(GRANT_DURATION);
+}
+
 fn start_author(office: &Office) {
     office.cluster.start_peer(ALICE);
     office.simulation.run_for(CALL_TIMEOUT * 5);
+}
+
+#[test]
+fn undone_save_stays_out_of_the_volume_that_has_taken_its_number() -> DriveResult<()> {
+    for writer in [ALICE, BOB] {
+        let office = undo_volumes(&["bids"], create_open_volume)?;
+        office.create_volume("client", false, &[(writer, Write)]);
+        start_author(&office);
+        assert_eq!(office.list_names(writer, "client")?, [""; 0]);
+        assert_eq!(office.simulation.block_on(office.get_peer(ALICE).resaver.list_saves()), []);
+        assert_eq!(office.read_text(ALICE, "bids/north/plan")?, "bids");
+    }
+    Ok(())
+}
+
+#[test]
+fn undone_saves_return_to_closed_volumes_that_are_created_in_another_order() -> DriveResult<()> {
+    let office = undo_volumes(&["hr", "legal"], create_closed_volume)?;
+    ["legal", "hr"].iter().for_each(|name| create_closed_volume(&office, name));
+    start_author(&office);
+    assert_eq!(office.simulation.block_on(office.get_peer(ALICE).resaver.list_saves()), []);
+    for name in ["hr", "legal"] {
+        assert_eq!(office.read_text(ALICE, &format!("{name}/north/plan"))?, name);
+    }
+    Ok(())
 }
 
 #[test]
