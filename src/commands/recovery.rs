@@ -5,6 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use clap::Args;
 use meshdrive_client::generate_idempotency_key;
+use meshdrive_client::trees::{KeptEntry, list_unreadable_volumes};
 use meshdrive_core::interface::{
     Administration, Attributes, Body, ChangeOptions, Drive, DriveError, FileKind, KeyRotation, PageRequest,
     RecoveryRequest, RollbackInfo, WriteMode, WriteOptions,
@@ -87,16 +88,30 @@ async fn request_until_settled(session: &Session, request: &RecoveryRequest) -> 
         .context("the recovery has not finished: see `meshdrive status`, or repeat the command")
 }
 
+/// Reports each closed volume that the listings and the rollbacks omit. Returns whether there is none.
+async fn check_closed_volumes(session: &Session, failures: &mut Failures) -> bool {
+    let volumes = list_unreadable_volumes(&session.drive, &session.drive, &DrivePath::ROOT, session.timeout).await;
+    let Some(volumes) = failures.check_result(volumes.context("cannot list the volumes")) else { return false };
+    for KeptEntry { path, reason } in &volumes {
+        let detail = format!("a volume was neither checked nor continued: {reason}, and then repeat this command");
+        failures.report_error(&anyhow::Error::from(DriveError::Forbidden(detail)).context(path.clone()));
+    }
+    volumes.is_empty()
+}
+
 async fn report_losses(session: &Session, mut failures: Failures) -> Result<()> {
     let (mut lost_count, mut last_save_ns) = (0, None);
+    let mut is_complete = check_closed_volumes(session, &mut failures).await;
     let mut pending_pages = vec![(DrivePath::ROOT, None)];
     while let Some((directory, cursor)) = pending_pages.pop() {
         let page = session.drive.list_replicas(&directory, PageRequest { cursor, limit: None }, session.timeout).await;
         let Some(page) = failures.check_result(page.with_context(|| format!("cannot check /{directory}"))) else {
+            is_complete = false;
             continue;
         };
         for entry in page.entries {
             let Some(path) = failures.check_result(directory.join(&entry.name).context(directory.clone())) else {
+                is_complete = false;
                 continue;
             };
             last_save_ns = last_save_ns.max(Some(entry.saved_ns));
@@ -118,9 +133,10 @@ async fn report_losses(session: &Session, mut failures: Failures) -> Result<()> 
         }
         pending_pages.extend(page.next_cursor.map(|cursor| (directory, Some(cursor))));
     }
-    let summary = json!({"lost_file_count": lost_count, "last_save_ns": last_save_ns});
+    let summary = json!({"lost_file_count": lost_count, "last_save_ns": last_save_ns, "complete": is_complete});
     let text = match lost_count {
-        0 => "The servers have the content of every file.".to_owned(),
+        0 if is_complete => "The servers have the content of every file.".to_owned(),
+        0 => "Some files could not be checked, and may be lost: see the errors.".to_owned(),
         _ => format!("No server has the newest content of {}.", format_count(lost_count, "file")),
     };
     session.format.print_result(&summary, text)?;
