@@ -74,6 +74,7 @@ declare_methods! {
 
     // metadata::namespace
     180 QUERY_CATALOG: Members,
+    185 AWAIT_DIRECTORY_REPAIRS: Writers,
 
     // consensus::heads
     200 COMPARE_RANGES: Servers,

@@ -2,24 +2,23 @@
 //!
 //! The two writes go to different logs, so both can succeed. Every server notices the result. The first to
 //! act recreates the directory or, if its name is taken, moves its entries to `lost+found`. If no server may write
-//! in the volume, each laptop checks the directories of its own writes.
+//! in the volume, they leave that to the laptops by [`delegation`].
 //!
 //! The servers also notice a directory whose move a recovery or a restore has kept only in part, and repair its
 //! [`directory_links`].
 
+mod delegation;
 mod directory_links;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use event_listener::Event;
-use futures::future::select;
 use hashlink::LruCache;
 use meshdrive_consensus::heads::HeadChange;
 use meshdrive_core::entry::{Entry, EntryKind};
-use meshdrive_core::environment::{MonotonicTime, Table};
+use meshdrive_core::environment::{MonotonicTime, Table, wait_until};
 use meshdrive_core::ids::{DirectoryId, FileKey};
 use meshdrive_core::interface::{Consistency, DEFAULT_TIMEOUT, DriveError, DriveResult, WriteOptions};
 use meshdrive_core::path::{DrivePath, LOST_AND_FOUND};
@@ -52,8 +51,9 @@ const MAX_RECENT_LINKS: usize = 4096;
 pub(crate) struct OrphanRecovery {
     namespace: Arc<Namespace>,
     suspicions: Event,
-    /// The directories that a laptop has suspected since their last check began.
-    new_suspects: Mutex<BTreeSet<DirectoryId>>,
+    /// The suspected directories that need a repair which this server may not write, with the logs that may link them.
+    delegated_directories: Mutex<BTreeMap<DirectoryId, Vec<FileKey>>>,
+    delegations: Event,
     /// The log that last showed each directory. Checking it again spares a scan for each new file.
     recent_links: Mutex<LruCache<DirectoryId, FileKey>>,
     /// When this peer first found replaced entries in each directory.
@@ -63,14 +63,22 @@ pub(crate) struct OrphanRecovery {
 impl OrphanRecovery {
     pub fn start(namespace: Arc<Namespace>) {
         let recent_links = Mutex::new(LruCache::new(MAX_RECENT_LINKS));
-        let (suspicions, new_suspects, replacement_times) = Default::default();
-        let recovery = Arc::new(Self { namespace, suspicions, new_suspects, recent_links, replacement_times });
+        let (suspicions, delegated_directories, delegations, replacement_times) = Default::default();
+        let recovery = Arc::new(Self {
+            namespace,
+            suspicions,
+            delegated_directories,
+            delegations,
+            recent_links,
+            replacement_times,
+        });
         let observer = Arc::downgrade(&recovery);
         recovery.namespace.heads.add_change_observer(Box::new(move |change| {
             if let Some(recovery) = observer.upgrade() {
                 recovery.inspect_change(change);
             }
         }));
+        recovery.start_delegation();
         recovery.namespace.environment.clone().spawn(recovery.run_checks());
     }
 
@@ -78,36 +86,21 @@ impl OrphanRecovery {
         let (Some(file_key), Some(entry)) = (change.head.get_file_key(), &change.head.entry) else { return };
         let Namespace { environment, roster, .. } = &*self.namespace;
         let roster = roster.get_roster();
-        let is_server = roster.get_peer(environment.peer_id).is_some_and(|peer| peer.kind == PeerKind::Server);
-        let is_writer = |peer| roster.may_write(peer, file_key.directory);
-        let is_own_write = change.head.writer == environment.peer_id;
-        if !is_server && (!is_own_write || roster.iterate_servers().any(|server| is_writer(server.id)))
-            || roster.is_hidden(environment.peer_id, file_key.directory)
-        {
+        if roster.get_peer(environment.peer_id).is_none_or(|peer| peer.kind != PeerKind::Server) {
             return;
         }
         let parent = (entry.kind != EntryKind::Tombstone).then_some(file_key.directory);
         let removed = entry.directory_id.filter(|_| entry.kind != EntryKind::Directory);
         // The source of an unsettled move still looks like a link, so its end can reveal an orphan too.
         let previous_id = change.previous_head.and_then(|head| head.entry.as_ref()?.directory_id);
-        let is_suspect = |&directory_id: &DirectoryId| {
-            if !is_server {
-                // A laptop's heads may lack the other write of the race, so it asks a quorum.
-                return directory_id != directory_id.get_volume_root() && !directory_id.is_internal();
-            }
-            !self.is_linked(directory_id)
-        };
+        let is_suspect = |&directory_id: &DirectoryId| !self.is_linked(directory_id);
         let is_new = change.previous_head.is_none_or(|previous| previous.get_version() != entry.version);
         let misplaced = entry.directory_id.filter(|&id| {
-            is_server
-                && is_new
-                && entry.kind == EntryKind::Directory
-                && self.is_misplaced(id, entry.get_last_part_version() > 0)
+            is_new && entry.kind == EntryKind::Directory && self.is_misplaced(id, entry.get_last_part_version() > 0)
         });
-        let departed = previous_id.filter(|&id| is_server && entry.directory_id != Some(id) && !self.is_linked(id));
+        let departed = previous_id.filter(|&id| entry.directory_id != Some(id) && !self.is_linked(id));
         departed.inspect(|id| environment.database.put_value(FORMER_LINKS, id.0, &file_key));
         for directory_id in parent.into_iter().chain(removed).chain(previous_id).filter(is_suspect).chain(misplaced) {
-            self.new_suspects.lock().extend((!is_server).then_some(directory_id));
             environment.database.put_value(SUSPECTED_DIRECTORIES, directory_id.0, &directory_id);
             self.suspicions.notify(1);
         }
@@ -185,20 +178,9 @@ impl OrphanRecovery {
 
     async fn run_checks(self: Arc<Self>) {
         let environment = &self.namespace.environment;
-        let iterate_suspects = || {
-            let (roster, suspects) = (
-                self.namespace.roster.get_roster(),
-                environment.database.iterate_prefix::<DirectoryId>(SUSPECTED_DIRECTORIES, Vec::new()),
-            );
-            suspects.filter(move |&(_, directory_id)| roster.may_write(environment.peer_id, directory_id))
-        };
+        let iterate_suspects = || environment.database.iterate_prefix::<DirectoryId>(SUSPECTED_DIRECTORIES, Vec::new());
         loop {
-            let (suspicion, version) = (self.suspicions.listen(), self.namespace.roster.get_roster().version);
-            if iterate_suspects().next().is_none() {
-                select(suspicion, pin!(self.namespace.roster.wait_for_version(version + 1))).await;
-                continue;
-            }
-            drop(suspicion);
+            wait_until(&self.suspicions, || iterate_suspects().next().map(drop)).await;
             let position = self.namespace.find_server_index().unwrap_or(0);
             environment.sleep(environment.generate_jitter(CHECK_DELAY) + CHECK_STAGGER * position as u32).await;
             for (_, directory_id) in iterate_suspects() {
@@ -213,19 +195,24 @@ impl OrphanRecovery {
     }
 
     async fn check_directory(&self, directory_id: DirectoryId) -> DriveResult<()> {
-        self.namespace.check_reachable(FileKey::for_directory_moves(directory_id))?;
-        if self.namespace.find_server_index().is_none() {
-            return self.check_at_quorum(directory_id).await;
+        let is_writer = self.namespace.roster.get_roster().may_write(self.namespace.environment.peer_id, directory_id);
+        if is_writer {
+            self.namespace.check_reachable(FileKey::for_directory_moves(directory_id))?;
         }
+        self.delegated_directories.lock().remove(&directory_id);
         let database = &self.namespace.environment.database;
         let load_former_link = || database.get_value::<FileKey>(FORMER_LINKS, &directory_id.0);
         let (former_link, orphan) = (load_former_link(), self.find_local_orphan(directory_id));
         if orphan.is_some()
-            || former_link.is_some() && !self.is_linked(directory_id)
+            || is_writer && former_link.is_some() && !self.is_linked(directory_id)
             || self.is_misplaced(directory_id, true)
         {
             let saved_link = orphan.as_ref().and_then(|orphan| orphan.ancestry.list_logs(directory_id)?.pop());
             let known_logs = Vec::from_iter(former_link.into_iter().chain(saved_link.map(|(log, _)| log)));
+            if !is_writer {
+                self.delegate_repair(directory_id, known_logs);
+                return Ok(());
+            }
             self.settle_moves(directory_id).await?;
             self.namespace.repair_directory(directory_id, &known_logs).await?;
         }
@@ -241,17 +228,6 @@ impl OrphanRecovery {
             || load_former_link().is_some()
             || self.is_misplaced(directory_id, true)
         {
-            database.put_value(SUSPECTED_DIRECTORIES, directory_id.0, &directory_id);
-        }
-        Ok(())
-    }
-
-    async fn check_at_quorum(&self, directory_id: DirectoryId) -> DriveResult<()> {
-        self.new_suspects.lock().remove(&directory_id);
-        self.recover_entries(directory_id).await?;
-        let database = &self.namespace.environment.database;
-        database.delete_value(SUSPECTED_DIRECTORIES, directory_id.0);
-        if self.new_suspects.lock().contains(&directory_id) {
             database.put_value(SUSPECTED_DIRECTORIES, directory_id.0, &directory_id);
         }
         Ok(())

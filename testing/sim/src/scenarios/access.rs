@@ -330,6 +330,33 @@ fn writer_recovers_its_orphan() -> DriveResult<()> {
 }
 
 #[test]
+fn other_writer_recovers_the_orphan_of_a_stopped_laptop() -> DriveResult<()> {
+    for (has_home, is_name_taken) in [(false, false), (false, true), (true, true)] {
+        let office = Office::start(1);
+        office.create_volume("hr", has_home, &[(ALICE, Write), (BOB, Write)]);
+        let (cluster, bob, directory) = (&office.cluster, office.get_peer(BOB), parse_path("hr/x"));
+        office.simulation.block_on(async {
+            bob.create_directory(&directory, WriteOptions::default()).await?;
+            let write = begin_append(cluster, ALICE, "hr/x/f", WriteOptions::default()).await;
+            bob.remove_directory(&directory, WriteOptions::default()).await?;
+            if is_name_taken {
+                move_directory(cluster, BOB, "hr/other", "hr/x").await?;
+            }
+            // The remover's own check must not find the file.
+            cluster.get_services(ALICE).unwrap().environment.sleep(GRANT_DURATION).await;
+            write.await
+        })?;
+        [ALICE, BOB].iter().for_each(|&peer| cluster.stop_peer(peer, World::crash_peer));
+        office.simulation.run_for(CALL_TIMEOUT * 2);
+        assert!(cluster.checker.lock_model().find_orphan().is_some());
+        cluster.start_peer(BOB);
+        office.simulation.run_for(DEFAULT_TIMEOUT);
+        assert_orphan_is_recovered(&office.simulation, cluster);
+    }
+    Ok(())
+}
+
+#[test]
 fn pin_of_the_drive_follows_grants_and_revocations() -> DriveResult<()> {
     let office = Office::start(1);
     office.create_volume("hr", false, &[(ALICE, Write)]);
