@@ -242,13 +242,22 @@ impl<'a> Downloader<'a> {
                 && is_database(new_path)
                 && allow_missing(self.session.drive.get_info(&sidecar.remote_path, options).await)?.is_none()
             {
-                let base_hash =
-                    self.bases.get_base(&sidecar.remote_path, &sidecar.local_path)?.map(|base| base.content_hash);
-                has_unsaved_commits |= hash_existing_copy(&sidecar.local_path).await? != base_hash;
+                has_unsaved_commits |= !self.is_sidecar_saved(&sidecar).await?;
                 sidecars.push(sidecar);
             }
         }
         Ok((sidecars, has_unsaved_commits))
+    }
+
+    /// Returns whether the local content of `sidecar`, which the drive lacks now, is a version in its history.
+    async fn is_sidecar_saved(&self, SidecarPaths { remote_path, local_path, .. }: &SidecarPaths) -> Result<bool> {
+        let (base, hash) = (self.bases.get_base(remote_path, local_path)?, hash_existing_copy(local_path).await?);
+        let Some(base) = base.filter(|base| Some(base.content_hash) == hash) else { return Ok(false) };
+        let options = ReadOptions { version: None, min_version: 0, at: None, deleted: true, ..self.options };
+        match allow_missing(self.session.drive.get_info(remote_path, options).await)? {
+            Some(newest) => self.is_version_saved((None, base.etag), remote_path, local_path, &newest).await,
+            None => Ok(false),
+        }
     }
 
     /// Makes `info` the base of an edited copy, and returns true, if it has the same content as the copy's base.

@@ -177,3 +177,38 @@ async fn prefetched_file_is_neither_stale_nor_counted_as_read() -> Result<()> {
     assert_eq!(ana.run_script("meshdrive conflicts --consistency latest job").await?, "");
     Ok(())
 }
+
+#[tokio::test]
+#[ignore = "needs FUSE"]
+async fn copy_saves_no_other_content_after_a_restore_reuses_the_version_number_of_its_source() -> Result<()> {
+    let (fleet, ana, ben) = launch_mounted_drive().await?;
+    let (servers, laptop) = (&fleet.peers[..4], &fleet.peers[4]);
+    let restart_servers = async |change_disk: fn(&Peer) -> Result<()>| {
+        servers.iter().try_for_each(Peer::terminate)?;
+        servers.iter().try_for_each(change_disk)?;
+        servers.iter().try_for_each(Peer::start)?;
+        futures::future::try_join_all(servers.iter().map(Peer::wait_until_ready)).await
+    };
+    ben.run_script("echo first | meshdrive put - scan").await?;
+    fleet.peers[5].terminate()?;
+    restart_servers(Peer::snapshot_disk).await?;
+    ana.run_script("head -c 1M /dev/urandom > scan").await?;
+    ana.retry_script("meshdrive put --base 1 scan").await?;
+    ana.retry_script("cmp scan drive/scan").await?;
+    let mut source = File::open(ana.get_path("drive/scan"))?;
+    laptop.pause()?;
+    restart_servers(Peer::restore_disk).await?;
+    fleet.peers[5].start()?;
+    ben.retry_script("head -c 1M /dev/zero | meshdrive put --base 1 - scan").await?;
+    laptop.resume()?;
+    ana.retry_script("meshdrive cat --version 2 scan | cmp -n 1M /dev/zero && mkdir drive/copies").await?;
+    let mut copy = File::create_new(ana.get_path("drive/copies/scan"))?;
+    // The copy fails if the peer no longer returns the undone version.
+    let is_saved = std::io::copy(&mut source, &mut copy).and_then(|_| copy.sync_all()).is_ok();
+    drop(copy);
+    let script = match is_saved {
+        true => "meshdrive cat --consistency latest copies/scan | cmp scan",
+        false => "test -z \"$(meshdrive ls --consistency latest copies)\"",
+    };
+    ana.run_script(script).await.map(drop)
+}

@@ -261,3 +261,28 @@ async fn get_leaves_no_copy_if_its_peer_stops_during_the_lookup() -> Result<()> 
     assert_eq!(list_contents(&directory)?, [if result.is_ok() { "new" } else { "old" }]);
     Ok(())
 }
+
+#[tokio::test]
+async fn get_keeps_the_copy_of_an_undone_database_log() -> Result<()> {
+    let fleet = Fleet::launch(BINARY, create_spec(4, 0)).await?;
+    let (servers, directory) = (&fleet.peers, fleet.directory.join("job"));
+    fs::create_dir(&directory)?;
+    let run_sql = |statements: &str, keeps_log: bool| {
+        let connection = rusqlite::Connection::open(directory.join("field.db"))?;
+        connection.set_db_config(rusqlite::config::DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, keeps_log)?;
+        connection.execute_batch(statements)
+    };
+    let save_tree =
+        async || run_meshdrive(&servers[0].data_directory, &format!("put -r {} job", directory.display())).await;
+    run_sql("PRAGMA journal_mode = WAL; CREATE TABLE points (note)", false)?;
+    save_tree().await?;
+    restart_servers(servers, Peer::snapshot_disk).await?;
+    run_sql("INSERT INTO points VALUES ('undone')", true)?;
+    let log = fs::read(directory.join("field.db-wal"))?;
+    save_tree().await?;
+    restart_servers(servers, Peer::restore_disk).await?;
+    fetch_tree(&servers[0], &directory).await?;
+    let contents = fs::read_dir(&directory)?.map(|entry| fs::read(entry?.path()));
+    assert!(contents.collect::<Result<Vec<_>, _>>()?.contains(&log));
+    Ok(())
+}

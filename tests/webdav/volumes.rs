@@ -2,7 +2,7 @@
 
 use meshdrive_testbed::Consistency;
 
-use crate::drive::{TEST_TIMEOUT, TestDrive};
+use crate::drive::{LOCK_BODY, TEST_TIMEOUT, TestDrive};
 
 async fn start_with_volume(paths: &[&'static str]) -> TestDrive {
     let drive = TestDrive::start_fleet().await;
@@ -46,4 +46,36 @@ async fn repeated_move_of_a_directory_keeps_what_the_first_has_moved() {
         assert_eq!(read_text(&drive, &format!("archive/{path}")).await.as_deref(), Some(path));
     }
     assert!(colleague.read_metadata("job").with_consistency(Consistency::Latest).await.is_err());
+}
+
+#[tokio::test]
+async fn first_part_takes_its_whole_shapefile_into_a_volume() {
+    let paths = ["job/roads.shp", "job/roads.shx", "job/roads.dbf", "job/roads.prj"];
+    let (drive, names) = (start_with_volume(&paths).await, paths.map(|path| &path[4..]));
+    let client = drive.create_client("explorer");
+    for name in names {
+        client
+            .expect_status(201, &format!("MOVE job/{name}"), &[("Destination", &format!("/dav/archive/{name}"))], "")
+            .await;
+        for (path, name) in paths.into_iter().zip(names) {
+            assert_eq!(read_text(&drive, &format!("archive/{name}")).await.as_deref(), Some(path));
+            assert_eq!(read_text(&drive, path).await, None);
+        }
+    }
+    client.expect_status(404, "MOVE job/roads.dbf", &[("Destination", "/dav/roads.dbf")], "").await;
+}
+
+#[tokio::test]
+async fn move_into_a_volume_accepts_the_clients_lock_and_names_each_failure() {
+    let drive = start_with_volume(&["job/first", "job/second", "job/own"]).await;
+    for path in ["job/first", "job/second"] {
+        drive.get_colleague().acquire_lease(path, TEST_TIMEOUT).await.unwrap();
+    }
+    let client = drive.create_client("explorer");
+    let token = client.expect_status(200, "LOCK job/own", &[], LOCK_BODY).await.lock_token;
+    let headers = [("Destination", "/dav/archive/job"), ("If", &format!("</dav/job/own> ({token})"))];
+    let text = client.expect_status(207, "MOVE job", &headers, "").await.text;
+    assert!(text.contains("job/first") && text.contains("job/second") && !text.contains("job/own"), "{text}");
+    assert_eq!(read_text(&drive, "archive/job/own").await.as_deref(), Some("job/own"));
+    drive.create_client("rclone/v1.60").expect_status(423, "MOVE job", &headers, "").await;
 }

@@ -24,8 +24,8 @@ use crate::reader::HttpFileReader;
 use crate::request_body::{encode_edit, encode_file_set};
 use crate::wire::{
     BULK_READ_ROUTE, ChangeQuery, ERROR_EVENT, EmptyReply, EventQuery, FileLocation, LeaseQuery, LeaseState, MarkReply,
-    PatchQuery, PinList, ProblemDetails, SearchQuery, VersionList, VersionQuery, VersionStatusReply, WalkQuery,
-    decode_contents,
+    PatchQuery, PinList, ProblemDetails, RestoreQuery, SearchQuery, VersionList, VersionQuery, VersionStatusReply,
+    WalkQuery, decode_contents,
 };
 use crate::{HttpDrive, POSSESSION_ROUTE, PossessionQuery};
 
@@ -110,7 +110,7 @@ impl Drive for HttpDrive {
         version: u64,
         options: WriteOptions,
     ) -> DriveResult<VersionInfo> {
-        let query = VersionQuery { version, file_id: Some(FileId(source)) };
+        let query = RestoreQuery { version, file_id: Some(FileId(source)), source_etag: options.source_etag };
         let call = Call::for_path(self, Method::POST, "restores", path).with_query(&query);
         call.with_write_options(options)?.receive_json().await
     }

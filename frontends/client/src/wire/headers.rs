@@ -156,6 +156,7 @@ impl WriteHeaders {
             timeout,
             must_create: false,
             replaced_entries: None,
+            source_etag: None,
         }
     }
 }

@@ -129,13 +129,24 @@ pub struct PatchQuery {
 }
 
 /// Names one version.
-#[derive(Serialize, Deserialize, IntoParams)]
-#[into_params(parameter_in = Query)]
+#[derive(Serialize, Deserialize)]
 pub struct VersionQuery {
     /// A version from the file's history.
     pub version: u64,
     /// The file that has this version. Default: the one at the path.
     pub file_id: Option<FileId>,
+}
+
+/// Names the version that a restore saves again.
+#[derive(Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct RestoreQuery {
+    /// A version from the file's history.
+    pub version: u64,
+    /// The file that has this version. Default: the one at the path.
+    pub file_id: Option<FileId>,
+    /// With `file_id`, the etag that this version must have. Otherwise it is `not_found`.
+    pub source_etag: Option<Etag>,
 }
 
 /// The terms of a new lease.

@@ -174,7 +174,7 @@ impl LockTable {
         self.filter_locks(path, |lock, key| lock.has_key(key) && lock.lease.is_some()).pop()
     }
 
-    fn list_subtree(&self, path: &DrivePath) -> Vec<Arc<Lock>> {
+    pub(crate) fn list_subtree(&self, path: &DrivePath) -> Vec<Arc<Lock>> {
         self.filter_locks(path, |lock, key| lock.is_in_subtree(key))
     }
 

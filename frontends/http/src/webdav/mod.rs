@@ -37,7 +37,7 @@ use meshdrive_core::environment::Database;
 use meshdrive_core::interface::{Body, Drive, DriveError};
 
 use self::base_store::BaseStore;
-use self::errors::DavResult;
+use self::errors::{DavError, DavResult};
 use self::locks::LockTable;
 use self::path_table::PathTable;
 use self::properties::DEAD_PROPERTIES;
@@ -94,6 +94,18 @@ async fn handle_request(State(service): State<Arc<WebDav>>, request: Request) ->
 }
 
 async fn dispatch_request(service: Arc<WebDav>, request: DavRequest, body: Body) -> DavResult<Response> {
+    let is_rclone = request.client.is_rclone;
+    match run_method(service, request, body).await {
+        // rclone takes status 207 for success.
+        Err(DavError::Members(mut errors)) if is_rclone => {
+            errors.take_first_error()?;
+            Err(DavError::Members(errors))
+        }
+        result => result,
+    }
+}
+
+async fn run_method(service: Arc<WebDav>, request: DavRequest, body: Body) -> DavResult<Response> {
     service.locks.follow_moves(&request.path).await;
     match request.method.as_str() {
         "OPTIONS" => Ok([("allow", ALLOWED_METHODS), ("dav", "1, 2"), ("ms-author-via", "DAV")].into_response()),

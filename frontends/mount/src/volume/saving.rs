@@ -370,7 +370,7 @@ impl Volume {
     ) -> DriveResult<VersionInfo> {
         // Without the directory's ID, a copy restores the deleted directories of its path.
         let parent_id = state.reserved_file_id.map(|file_id| file_id.get_directory()).filter(|_| state.saved.is_none());
-        let options = WriteOptions { parent_id, ..options };
+        let options = WriteOptions { parent_id, source_etag: Some(origin.etag), ..options };
         self.drive.copy_version(&state.path, origin.file_id.0, origin.version, options).await
     }
 

@@ -151,6 +151,8 @@ pub struct WriteOptions {
     pub replaced_entries: Option<Arc<[Etag]>>,
     /// The directory that the path, the destination of a move or the first part of a file set must be an entry of.
     pub parent_id: Option<DirectoryId>,
+    /// The etag that the source of a copy must have. A restore of the drive can give its number to another version.
+    pub source_etag: Option<Etag>,
     /// A retry with the same key, through any peer of the same member, returns the first result.
     pub idempotency_key: Option<String>,
     /// Metadata of the new version.
@@ -168,6 +170,7 @@ impl Default for WriteOptions {
             must_create: false,
             replaced_entries: None,
             parent_id: None,
+            source_etag: None,
             idempotency_key: None,
             attributes: Attributes::default(),
             timeout: DEFAULT_TIMEOUT,

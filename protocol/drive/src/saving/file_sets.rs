@@ -77,6 +77,7 @@ impl FileSaver {
                 timeout,
                 must_create: false,
                 replaced_entries: None,
+                source_etag: None,
             };
             let mut chunker = self
                 .namespace

@@ -26,7 +26,14 @@ impl Namespace {
     ) -> DriveResult<VersionInfo> {
         let timeout = options.timeout;
         let operation = Operation::Copy { source, version };
-        let original = match self.read_original(path, source, version, timeout).await {
+        let check_etag = |original: FileVersion| match options.source_etag {
+            Some(etag) if etag != self.describe_version(&DrivePath::ROOT, &original).etag => {
+                let detail = format!("version {version} of file {source} does not have the etag {etag}");
+                Err(DriveError::NotFound { detail, version: None })
+            }
+            _ => Ok(original),
+        };
+        let original = match self.read_original(path, source, version, timeout).await.and_then(check_etag) {
             Ok(original) => original,
             Err(error) => return self.replay_or_fail(path, operation, &options, error).await,
         };

@@ -7,7 +7,7 @@ use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 use meshdrive_client::trees::restore_ancestors;
-use meshdrive_client::wire::{PatchQuery, VERSION_HEADER, VersionList, VersionQuery, WriteHeaders};
+use meshdrive_client::wire::{PatchQuery, RestoreQuery, VERSION_HEADER, VersionList, WriteHeaders};
 use meshdrive_core::ids::DirectoryId;
 use meshdrive_core::interface::{
     Attributes, BaseKind, Consistency, DriveError, DriveResult, FileSetPart, MoveRequest, ReadOptions, VersionInfo,
@@ -141,16 +141,20 @@ pub async fn edit_file(
 ///
 /// It needs `If-Match`, unless the file is deleted. With `file_id`, the version keeps its attributes too.
 #[utoipa::path(
-    post, path = "/v1/restores/{path}", tag = "files", params(("path" = String, Path), VersionQuery, WriteHeaders),
+    post, path = "/v1/restores/{path}", tag = "files", params(("path" = String, Path), RestoreQuery, WriteHeaders),
     responses(Saved)
 )]
 pub async fn restore_file(
     State(backend): State<Backend>,
     EntryPath(path): EntryPath,
-    Parameters(VersionQuery { version, file_id }): Parameters<VersionQuery>,
+    Parameters(RestoreQuery { version, file_id, source_etag }): Parameters<RestoreQuery>,
     Parsed(options): Parsed<WriteOptions>,
 ) -> ApiResult<Saved> {
+    if source_etag.is_some() && file_id.is_none() {
+        return Err(DriveError::InvalidRequest("source_etag needs file_id".to_owned()).into());
+    }
     let (drive, path, timeout) = (&*backend.drive, &path, options.timeout);
+    let options = WriteOptions { source_etag, ..options };
     let restore = |options| match file_id {
         Some(file_id) => drive.copy_version(path, file_id.0, version, options),
         None => drive.write_file(path, WriteMode::Restore { version }, Bytes::new().into(), options),

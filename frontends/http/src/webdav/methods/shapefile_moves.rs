@@ -5,7 +5,7 @@
 
 use futures::future::join_all;
 use meshdrive_client::shapefile::{RECORD_PART_COUNT, ShapefileMove};
-use meshdrive_core::interface::{Consistency, MoveTracing, PageRequest, ReadOptions, WriteOptions};
+use meshdrive_core::interface::{Consistency, MoveTracing, PageRequest, ReadOptions, VersionInfo, WriteOptions};
 use meshdrive_core::path::DrivePath;
 
 use crate::webdav::WebDav;
@@ -14,20 +14,31 @@ use crate::webdav::request::DavRequest;
 use crate::webdav::resource::Resource;
 
 impl WebDav {
-    /// Moves the file `source` and the other parts of its shapefile in one transaction. Returns false, with no change,
-    /// unless it is the `.shp`, `.shx` or `.dbf` of a shapefile with several parts, none of which the destination has.
+    /// Returns `None` unless `source` is the `.shp`, `.shx` or `.dbf` of a shapefile with several parts, none of which
+    /// the destination has.
+    pub(super) async fn plan_shapefile_move(
+        &self,
+        request: &DavRequest,
+        source: &Resource,
+        destination: &DrivePath,
+    ) -> DavResult<Option<ShapefileMove>> {
+        let find_entry = |path: DrivePath| async move { Ok(self.find_resource(&path).await?.info) };
+        let plan = ShapefileMove::plan(source.get_existing()?, destination, find_entry).await?;
+        let Some(plan) = plan.filter(|plan| plan.existing_path.is_none()) else { return Ok(None) };
+        for (info, _) in &plan.parts {
+            self.locks.check_membership_change(&info.path, &request.if_header)?;
+        }
+        Ok(Some(plan))
+    }
+
+    /// Moves the parts from [`Self::plan_shapefile_move`] in one transaction. Returns false, with no change, without any.
     pub(super) async fn move_shapefile(
         &self,
         request: &DavRequest,
         source: &Resource,
         destination: &DrivePath,
     ) -> DavResult<bool> {
-        let find_entry = |path: DrivePath| async move { Ok(self.find_resource(&path).await?.info) };
-        let plan = ShapefileMove::plan(source.get_existing()?, destination, find_entry).await?;
-        let Some(plan) = plan.filter(|plan| plan.existing_path.is_none()) else { return Ok(false) };
-        for (info, _) in &plan.parts {
-            self.locks.check_membership_change(&info.path, &request.if_header)?;
-        }
+        let Some(plan) = self.plan_shapefile_move(request, source, destination).await? else { return Ok(false) };
         let get_lease_epoch =
             |path: &DrivePath| self.create_write_options(request, &Resource::new(path, None)).lease_epoch;
         let result = plan.apply_to(&*self.drive, WriteOptions::default(), &get_lease_epoch).await;
@@ -53,16 +64,21 @@ impl WebDav {
             let page = self.drive.list_history(&path, PageRequest { cursor: None, limit: Some(1) }, options).await;
             page.ok()?.versions.pop()
         };
-        let is_moved = |moved_to: &DrivePath| moved_to.fold() == destination.fold();
-        let Some(tombstone) =
-            read_newest(source.clone()).await.filter(|info| info.moved_to.as_ref().is_some_and(is_moved))
-        else {
-            return false;
-        };
+        let Some(tombstone) = read_newest(source.clone()).await.filter(|info| info.deleted) else { return false };
         let other_paths =
             (0..RECORD_PART_COUNT).filter(|&index| index != name.index).map(|index| name.create_path(index));
         let (copy, others) = futures::join!(read_newest(destination.clone()), join_all(other_paths.map(read_newest)));
-        copy.is_some_and(|copy| copy.saved_ns == tombstone.saved_ns)
-            && others.iter().flatten().any(|other| other.deleted && other.saved_ns == tombstone.saved_ns)
+        let Some(copy) = copy.filter(|copy| !copy.deleted) else { return false };
+        let is_moved = match &tombstone.moved_to {
+            Some(moved_to) => moved_to.fold() == destination.fold() && copy.saved_ns == tombstone.saved_ns,
+            // Between volumes, the deletion follows the copy, which has the identity of the content.
+            None => {
+                let get_volume_id = |info: &VersionInfo| info.file_id.get_directory().get_volume_id();
+                let last_file = self.get_lineage().find_last_file(source).await.ok().flatten();
+                get_volume_id(&copy) != get_volume_id(&tombstone)
+                    && last_file.is_some_and(|file| (file.content_id, file.size) == (copy.content_id, copy.size))
+            }
+        };
+        is_moved && others.iter().flatten().any(|other| other.deleted && other.saved_ns == tombstone.saved_ns)
     }
 }

@@ -32,17 +32,32 @@ impl WebDav {
         source: &Resource,
         destination: &Resource,
     ) -> DavResult<()> {
-        if !source.is_directory() && !destination.is_directory() {
+        let mut roots = vec![(source.get_existing()?.clone(), destination.path.clone())];
+        if let Some(plan) = self.plan_shapefile_move(request, source, &destination.path).await? {
+            roots = plan.parts;
+        } else if !source.is_directory() && !destination.is_directory() {
             return self.copy_and_delete_file(request, source, destination).await;
         }
-        let roots = vec![(source.get_existing()?.clone(), destination.path.clone())];
-        let options = CopyOptions { deletes_sources: true, timeout: DEFAULT_TIMEOUT, ..CopyOptions::default() };
+        let locks = roots.iter().flat_map(|(info, path)| [&info.path, path]).flat_map(|it| self.locks.list_subtree(it));
+        let own_locks = locks.filter(|lock| request.if_header.contains_token(&lock.token));
+        let lease_epochs =
+            own_locks.filter_map(|lock| Some((lock.get_path().fold(), lock.get_lease_epoch()?))).collect();
+        let options =
+            CopyOptions { deletes_sources: true, lease_epochs, timeout: DEFAULT_TIMEOUT, ..CopyOptions::default() };
+        let (_, failures) =
+            TreeCopy::plan_copy(&*self.drive, roots.clone(), options).await?.run_and_count_steps().await;
         let mut errors = MemberErrors::default();
-        match TreeCopy::plan_copy(&*self.drive, roots, options).await?.run_steps().await {
-            Ok(()) => self.move_local_state(request, source, Some(&destination.path)).await,
-            Err(failure) => errors.add_error(failure.path.parse().unwrap_or_default(), FileKind::File, failure.error),
+        for failure in failures {
+            if !source.is_directory() {
+                return Err(failure.error.into());
+            }
+            errors.add_error(failure.path.parse().unwrap_or_default(), FileKind::File, failure.error);
         }
-        errors.into_result(&source.path)
+        errors.into_result(&source.path)?;
+        for (info, path) in roots {
+            self.move_local_state(request, &Resource::new(&info.path.clone(), Some(info)), Some(&path)).await;
+        }
+        Ok(())
     }
 
     async fn copy_and_delete_file(
