@@ -22,6 +22,7 @@ mod expiry;
 mod file_recovery;
 mod history_search;
 mod home_reports;
+mod incomplete_saves;
 mod laptop_reports;
 mod lost_files;
 mod missing_shares;
@@ -83,6 +84,7 @@ pub struct Repair {
     replica_reports: replica_reports::ReplicaReports,
     laptops: DiskMutex<laptop_reports::LaptopTable>,
     copy_queue: copy_queue::CopyQueue,
+    incomplete_saves: Mutex<incomplete_saves::IncompleteSaves>,
     lost_files: Mutex<lost_files::LostFiles>,
     missing_shares: Mutex<missing_shares::MissingShares>,
     /// Serializes the changes to the archive's index.
@@ -127,6 +129,7 @@ impl Repair {
             replica_reports: replica_reports::ReplicaReports::default(),
             laptops: DiskMutex::default(),
             copy_queue,
+            incomplete_saves: Mutex::default(),
             lost_files: Mutex::default(),
             missing_shares: Mutex::default(),
             archive_lock: Default::default(),

@@ -88,7 +88,7 @@ impl Repair {
         }
     }
 
-    /// Requests a pass if `head` adds a version whose receipts are no longer enough. No earlier pass has seen it.
+    /// Requests a repair if `head` adds a version whose receipts are no longer enough. No earlier pass has seen it.
     pub(crate) fn observe_head(self: &Arc<Self>, head: &CertifiedRecord) {
         let (LogId::File(file_key), view) = (head.log, self.views.lock().last_view.clone()) else { return };
         self.reported_files.lock().insert(file_key);
@@ -106,20 +106,26 @@ impl Repair {
                 grown_files.insert(file_key);
             }
         }
-        let mut contents = head.list_new_entries().into_iter().flat_map(|entry| &entry.content);
-        if contents.any(|content| {
+        for content in head.list_new_entries().into_iter().flat_map(|entry| &entry.content) {
             let mut content = content.clone();
             head.resolve_holders(&mut content, &self.roster.get_roster());
             // A copy into a home can be saved with the receipts of its source's holders.
             let lacks_home_copy = view.get_home(file_key).is_some_and(|home| {
                 home.has_quorum && content.count_replicas(|holder| home.servers.contains(&holder.peer)) == 0
             });
-            // A holder may have changed its site during the save.
-            let lacks_sites = view.get_home(file_key).is_none() && view.lacks_sites(file_key, &content.holders);
-            (lacks_home_copy || lacks_sites || view.lacks_replicas(&content.holders, ServerView::is_confirmed))
-                && self.block_service.get_reference(file_key, content.root).is_some()
-        }) {
-            self.replica_reports.late_save_count.fetch_add(1, Ordering::SeqCst);
+            // Outside a home, a holder has failed or changed its site during the save.
+            let is_urgent = lacks_home_copy
+                || view.get_home(file_key).is_none()
+                || view.lacks_replicas(&content.holders, ServerView::is_confirmed);
+            if !view.has_deficit(file_key, &content.holders)
+                || self.block_service.get_reference(file_key, content.root).is_none()
+            {
+                continue;
+            } else if is_urgent {
+                self.replica_reports.late_save_count.fetch_add(1, Ordering::SeqCst);
+                break;
+            }
+            self.incomplete_saves.lock().add_file(file_key);
         }
     }
 
@@ -143,6 +149,7 @@ impl Repair {
                 continue;
             } else if is_repetition && (!is_due || start_time < pause_end_time) {
                 self.evaluate_grown_file(&view).await;
+                self.complete_due_saves().await;
                 self.release_due_surplus().await;
                 continue;
             }
@@ -398,7 +405,7 @@ impl Repair {
             intended_holders.clone().is_some_and(|holders| {
                 let mut content = Content { root: reference.root, holders };
                 self.heads.resolve_holders(reference.file_key, &mut content);
-                view.lacks_replicas(&content.holders, ServerView::is_confirmed)
+                view.has_deficit(reference.file_key, &content.holders)
             })
         };
         let intents = references.iter().filter(|evaluated| evaluated.is_open()).filter(lacks_replicas);

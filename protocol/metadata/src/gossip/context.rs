@@ -49,6 +49,12 @@ impl Context {
         }
     }
 
+    /// Returns whether this peer has the key of `entry`, or needs none for it.
+    pub fn has_manifest_key(&self, file_key: FileKey, entry: &Entry) -> bool {
+        self.roster.get_manifest_key(file_key.directory, entry.manifest.key_version).is_some()
+            || self.describe_volume_root(file_key, entry).is_some()
+    }
+
     /// Returns the manifest that a guest, which has no drive key, shows for the root entry of a volume.
     pub fn describe_volume_root(&self, file_key: FileKey, entry: &Entry) -> Option<Manifest> {
         let roster = self.roster.get_roster();

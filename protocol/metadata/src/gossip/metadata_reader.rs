@@ -293,7 +293,8 @@ impl MetadataReader {
             return Verdict::Absent;
         }
         let verdict = match root_copy.and_then(|record| record.entry.clone()) {
-            Some(entry) => Verdict::Visible(entry),
+            Some(entry) if self.context.has_manifest_key(file_key, &entry) => Verdict::Visible(entry),
+            Some(entry) => Verdict::Blocked(entry, Blocker::Key),
             None => self.visibility_filter.evaluate_log(file_key, coverage, read).await,
         };
         let newest_version = head.map_or(0, |head| self.view.intents.get_decided_version(&head));

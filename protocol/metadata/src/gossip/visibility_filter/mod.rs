@@ -418,9 +418,7 @@ impl VisibilityFilter {
         }
         let check_entry = |&(file_key, entry): &(FileKey, &Entry)| {
             let is_available = entry.content.is_none() || availabilities.next() == Some(true);
-            if self.context.roster.get_manifest_key(file_key.directory, entry.manifest.key_version).is_none() {
-                self.context.describe_volume_root(file_key, entry).ok_or(Blocker::Key)?;
-            }
+            self.context.has_manifest_key(file_key, entry).then_some(()).ok_or(Blocker::Key)?;
             is_available.then_some(()).ok_or(Blocker::Content)
         };
         versions.iter().map(check_entry).collect()
