@@ -14,6 +14,8 @@ use meshdrive_core::signing::Signer;
 use serde::{Deserialize, Serialize};
 
 use crate::acceptors::select_acceptors;
+use crate::change::RosterChange;
+use crate::change::abridgement::{is_abridged, restore_grants};
 use crate::error::{RosterError, require};
 use crate::keys::Grant;
 use crate::names::find_member;
@@ -83,6 +85,24 @@ impl Genesis {
         self.state.apply_record(record.clone())?;
         self.prefix.later_records.push(record);
         Ok(())
+    }
+
+    /// Returns the slot of the newest rotation if it is abridged.
+    pub(crate) fn find_incomplete_rotation(&self) -> Option<RosterVersion> {
+        let is_rotation = |record: &&Arc<CertifiedRecord>| {
+            RosterChange::from_record(record).ok().flatten().is_some_and(|change| change.get_rotation().is_some())
+        };
+        let newest = self.prefix.later_records.iter().rev().find(is_rotation)?;
+        is_abridged(newest).then_some(newest.slot)
+    }
+
+    /// Gives the abridged record in the slot of `whole` its grants. It ignores any other record.
+    pub(crate) fn complete_rotation(&mut self, whole: &CertifiedRecord) {
+        if let Some(stored) = self.prefix.later_records.iter_mut().rfind(|record| record.slot == whole.slot)
+            && let Some(record) = restore_grants(stored, whole)
+        {
+            *stored = record.into();
+        }
     }
 }
 

@@ -60,6 +60,17 @@ pub(crate) fn compute_original_hash(record: &Record) -> Result<RecordHash, Roste
     hash.ok_or_else(|| RosterError::Invalid(format!("the abridged roster record {} is inconsistent", record.slot)))
 }
 
+/// Returns the abridged record `stored` with the grants of `whole`, if that is its original.
+pub(crate) fn restore_grants(stored: &CertifiedRecord, whole: &Record) -> Option<CertifiedRecord> {
+    if !is_abridged(stored) || is_abridged(whole) || compute_original_hash(stored) != Ok(whole.compute_hash()) {
+        return None;
+    }
+    // Only the stored signatures are verified.
+    let mut record = stored.clone();
+    record.signed.record = whole.clone();
+    Some(record)
+}
+
 /// Returns `record` without its grants, or `None` if it has none or is a recovery.
 pub(crate) fn abridge_record(record: &CertifiedRecord) -> Option<CertifiedRecord> {
     let mut change = RosterChange::from_record(record).ok()??;

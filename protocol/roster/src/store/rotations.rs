@@ -7,7 +7,7 @@ use meshdrive_core::ids::RosterVersion;
 
 use super::RosterStore;
 use crate::change::RosterChange;
-use crate::change::abridgement::{abridge_record, compute_original_hash, is_abridged};
+use crate::change::abridgement::{abridge_record, restore_grants};
 
 impl RosterStore {
     /// Returns the slot of the newest rotation if this peer has it only without its grants.
@@ -21,12 +21,7 @@ impl RosterStore {
     pub(super) fn complete_rotation(&self, records: &[Arc<CertifiedRecord>]) -> Option<()> {
         let slot = self.find_incomplete_rotation()?;
         let (stored, whole) = (self.get_record(slot)?, records.iter().find(|record| record.slot == slot)?);
-        if is_abridged(whole) || compute_original_hash(&stored) != Ok(whole.compute_hash()) {
-            return None;
-        }
-        // Only the stored signatures are verified.
-        let mut record = CertifiedRecord::clone(&stored);
-        record.signed.record = whole.signed.record.clone();
+        let record = restore_grants(&stored, whole)?;
         let change = RosterChange::from_record(&record).ok()??;
         self.keys.lock().add_grants(slot, change.get_rotation()?);
         self.write_record(&record);

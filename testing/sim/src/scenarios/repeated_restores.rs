@@ -6,6 +6,7 @@ use meshdrive_consensus::paxos::messages::EnvelopeBatch;
 use meshdrive_consensus::paxos::messages::epochs::ReadState;
 use meshdrive_core::codec::decode;
 use meshdrive_core::ids::{FileKey, RequestId};
+use meshdrive_core::roster::Role;
 use meshdrive_roster::RosterChange;
 
 use super::*;
@@ -215,4 +216,47 @@ fn check_split_move() -> CheckResult {
 #[test]
 fn catalog_answers_after_a_restore_has_split_a_move() {
     assert_eq!(check_split_move(), Ok(()));
+}
+
+/// The laptop abridges the first rotation because of a second one, which a restore undoes. After a restore to before both, the
+/// laptop's roster file is the only source of the first.
+fn check_rotation_from_roster_file() -> CheckResult {
+    let simulation = Simulation::new(1);
+    let (cluster, _) = Cluster::start_for_restores(simulation.get_world(), build_plan(build_topology(5, 1)));
+    separate_sites(&simulation, &cluster);
+    let create_backups = |peer_count: u32| {
+        simulation.run_for(DEFAULT_TIMEOUT * 3);
+        Backups::from_iter((0..peer_count).map(PeerId).map(|peer| (peer, cluster.create_backup(peer))))
+    };
+    let rotate_key = || {
+        let (admin, member) = (cluster.get_services(SERVER).unwrap(), cluster.plan.topology.get_member_name(PeerId(1)));
+        for role in [Role::Reader, Role::Writer] {
+            simulation.block_on(admin.membership.set_role(&member, role, DEFAULT_TIMEOUT)).unwrap();
+        }
+    };
+    let restore_peers = |backups: Backups| {
+        let peers = Vec::from_iter(backups.keys().copied());
+        backups.into_iter().for_each(|(peer, backup)| cluster.restore_backup(peer, Some(backup), false));
+        for peer in peers.into_iter().rev() {
+            cluster.start_peer(peer);
+        }
+        simulation.run_for(DEFAULT_TIMEOUT * 3);
+    };
+    let first_backups = create_backups(LAPTOP.0 + 1);
+    rotate_key();
+    let server_backups = create_backups(LAPTOP.0);
+    rotate_key();
+    simulation.run_for(DEFAULT_TIMEOUT * 3);
+    restore_peers(server_backups);
+    restore_peers(first_backups);
+    let result = simulation.block_on(append_body(&cluster, SERVER, "a", WriteOptions::default()));
+    ensure!(result.is_ok(), Recovery, "{result:?}");
+    let roster = cluster.get_services(LAPTOP).unwrap().roster.clone();
+    ensure!(roster.find_incomplete_rotation().is_none(), Recovery, "the laptop lacks the newest grants");
+    Ok(())
+}
+
+#[test]
+fn roster_file_of_a_peer_that_changed_its_branch_has_the_newest_grants() {
+    assert_eq!(check_rotation_from_roster_file(), Ok(()));
 }

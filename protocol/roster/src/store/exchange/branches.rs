@@ -252,10 +252,23 @@ impl RosterStore {
         let common_roster = genesis.state.roster.clone();
         let is_enrolled = common_roster.get_peer(self.environment.peer_id).is_some();
         require!(is_enrolled, Forbidden, "this peer has joined after roster version {}", common_roster.version);
-        let request = PullRequest::new(&common_roster);
-        let reply = self.environment.call(holder, &request, FETCH_TIMEOUT).await.ok().and_then(Result::ok);
-        for record in reply.into_iter().flat_map(|reply| reply.records) {
-            genesis.append_record(record, &*self.environment.signer)?;
+        // The log becomes this peer's roster file, which may be the only source of its newest rotation after another restore.
+        // A rotation of the old branch, or one on the holder's next page, may have abridged that one.
+        loop {
+            let (old_version, incomplete_rotation) = (genesis.get_version(), genesis.find_incomplete_rotation());
+            let request = PullRequest { incomplete_rotation, ..PullRequest::new(&genesis.state.roster) };
+            let reply = self.environment.call(holder, &request, FETCH_TIMEOUT).await.ok().and_then(Result::ok);
+            let reply = reply.ok_or_else(|| RosterError::Unavailable(format!("peer {holder} sent no records")))?;
+            for record in reply.records {
+                if record.slot <= old_version {
+                    genesis.complete_rotation(&record);
+                } else {
+                    genesis.append_record(record, &*self.environment.signer)?;
+                }
+            }
+            if genesis.find_incomplete_rotation().is_none() || genesis.get_version() == old_version {
+                break;
+            }
         }
         let is_other_branch = genesis.state.roster.contradicts(self.get_position_at(version));
         require!(is_other_branch, Unavailable, "peer {holder} sent no other record for roster slot {version}");
