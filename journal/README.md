@@ -170,4 +170,6 @@ supersede them. [docs/design](../docs/design) has the present design. [bugs/](bu
 - [Independent check of the release](testing-release.md)
 - [Independent check of homes, batches, collection, access and the upgrade](testing-volumes.md)
 - [Tests on busy machines](tests-on-busy-machines.md)
+- [CI builds first, and a review of eased tests](ci-phases.md)
+- [Independent tests of release 0.4.0](testing-release-0.4.md)
 - [Leads that nobody has reproduced or ruled out](open-leads.md)

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Runs the scripts that show docs/known-issues.md. They are expected to fail.
+# Runs the scripts that show the README's known issues, which are expected to fail, and those of fixed bugs.
 set -euo pipefail
 
 apt-get install -y -qq --no-install-recommends conntrack curl faketime fuse3 gdal-bin git hostname iproute2 nftables procps python3-gdal rclone sqlite3 vim

@@ -1,4 +1,4 @@
-"""Runs the scripts that show bugs. Those in `cases` show open ones, which docs/known-issues.md describes, and those in `fixed` must pass.
+"""Runs the scripts that show bugs. Those in `cases` show open ones, which README.md describes, and those in `fixed` must pass.
 
 Each script starts its own drive from $MESHDRIVE_BIN, and needs root. Most take --control, which leaves the trigger out.
 """
