@@ -25,3 +25,13 @@ different hosts are unaffected, since their quorum is 3.
 **What remains.** An acceptor that has a later head answers the request for an earlier record without having it in its history yet. Its catch-up fetches that.
 
 **Test.** `home_of_three_servers_confirms_no_save_that_only_two_keep_in_their_history`, with a mutation.
+
+## The first rule was too strict
+
+Model-run testing of the fix put 6 servers on 3 hosts and killed one: 4 and 5 of 32 directories refused saves, while `status` said ready. Five acceptors on 3 hosts are 2, 2 and 1, so one process was a
+host's only acceptor. The simulator gives each server its own host, and could not show that.
+
+The rule is now: 3 *acceptors* have the record, on as many hosts, up to 3, as the live acceptors allow (`count_missing_histories`). Counting only acceptors would confirm on 2 hosts without any fault.
+With a host for each server, both rules are equal. The test is `fixed/saves_continue_with_shared_hosts.py`.
+
+A home on 3 hosts has only 3 acceptors, however many servers they run, so it still stops until a spare replaces the crashed one (`cases/home_on_three_hosts_stops_after_one_crash.py`).

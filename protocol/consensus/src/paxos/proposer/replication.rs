@@ -41,13 +41,26 @@ fn list_history_servers(roster: &Roster, log: LogId) -> Vec<&Peer> {
     sets.flat_map(|set| &set.acceptors).filter_map(|&acceptor| roster.get_peer(acceptor)).collect()
 }
 
-/// Returns on how many more hosts a record of `log` must be in the history, if the servers that pass `has_record` have it.
-fn count_missing_history_hosts(roster: &Roster, log: LogId, has_record: impl Fn(PeerId) -> bool) -> usize {
-    let servers = list_history_servers(roster, log);
-    let count_hosts = |filter: &dyn Fn(PeerId) -> bool| {
-        BTreeSet::from_iter(servers.iter().filter(|server| filter(server.id)).map(|server| &server.host)).len()
+/// Returns how many more acceptors must have a record of `log` in their history, if those that pass `has_record` have it.
+///
+/// They must also be on different hosts, as far as the acceptors that pass `is_live` allow.
+fn count_missing_histories(
+    roster: &Roster,
+    log: LogId,
+    has_record: impl Fn(PeerId) -> bool,
+    is_live: impl Fn(PeerId) -> bool,
+) -> usize {
+    let (servers, required_count) = (list_history_servers(roster, log), get_required_replica_count(log));
+    let count_servers_and_hosts = |filter: &dyn Fn(PeerId) -> bool| {
+        let matches = servers.iter().filter(|server| filter(server.id));
+        let (ids, hosts): (BTreeSet<_>, BTreeSet<_>) = matches.map(|server| (server.id, &server.host)).unzip();
+        (ids.len(), hosts.len())
     };
-    get_required_replica_count(log).min(count_hosts(&|_| true)).saturating_sub(count_hosts(&has_record))
+    let (server_count, _) = count_servers_and_hosts(&|_| true);
+    let (_, live_host_count) = count_servers_and_hosts(&|server| has_record(server) || is_live(server));
+    let (synced_server_count, synced_host_count) = count_servers_and_hosts(&has_record);
+    let missing_server_count = required_count.min(server_count).saturating_sub(synced_server_count);
+    missing_server_count.max(required_count.min(live_host_count).saturating_sub(synced_host_count))
 }
 
 impl Proposer {
@@ -55,8 +68,12 @@ impl Proposer {
     /// commit succeeds.
     pub(super) fn count_missing_replicas(&self, log: LogId, replicas: &BTreeSet<PeerId>) -> usize {
         let other_count = replicas.iter().filter(|&&peer| peer != self.environment.peer_id).count();
-        let history_count = count_missing_history_hosts(&self.roster.get_roster(), log, |it| replicas.contains(&it));
+        let history_count = self.count_missing_history_replicas(log, replicas);
         get_required_replica_count(log).saturating_sub(other_count).max(history_count)
+    }
+
+    fn count_missing_history_replicas(&self, log: LogId, replicas: &BTreeSet<PeerId>) -> usize {
+        count_missing_histories(&self.roster.get_roster(), log, |it| replicas.contains(&it), |it| !(self.is_down)(it))
     }
 
     /// Fails if the drive has too few servers for a commit in `log` to succeed.
@@ -81,7 +98,7 @@ impl Proposer {
             return Err(Rejection::Unavailable(cause));
         }
         let is_live = |server| !(self.is_down)(server) || view.answers.iter().any(|answer| answer.acceptor == server);
-        if count_missing_history_hosts(&roster, log, is_live) > 0 {
+        if count_missing_histories(&roster, log, is_live, is_live) > 0 {
             let servers = list_history_servers(&roster, log).into_iter().filter(|server| !is_live(server.id));
             let names = Vec::from_iter(BTreeSet::from_iter(servers.map(|server| server.name.as_str()))).join(", ");
             return Err(Rejection::Unavailable(format!(
@@ -157,7 +174,7 @@ impl Proposer {
     /// Returns the servers outside `replicas` whose copies of a record of `log` would count, nearest first.
     fn list_candidates(&self, log: LogId, replicas: &BTreeSet<PeerId>) -> Vec<PeerId> {
         let roster = self.roster.get_roster();
-        let mut servers = match count_missing_history_hosts(&roster, log, |server| replicas.contains(&server)) {
+        let mut servers = match self.count_missing_history_replicas(log, replicas) {
             0 => BTreeSet::from_iter(
                 roster.iterate_servers().map(|it| it.id).filter(|&id| id != self.environment.peer_id),
             ),
