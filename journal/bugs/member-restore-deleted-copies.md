@@ -17,3 +17,12 @@ content ID or, since a move through a mount or `sync` is an upload, the same siz
 **Cost.** One query of the drive's catalog for each 1,000 changes of the member, and one read for each deletion outside the tree. The restore fails while a home is unreachable.
 
 **Test.** `colleagues_content_in_the_members_versions_stays`.
+
+## Two regressions of this fix
+
+Model-run testing found both.
+
+- A member copied an own new file over a colleague's and deleted the source. That counted as a move from outside, so the colleague's file stayed replaced. A source outside the tree is now ignored
+  if the member has uploaded all its versions in the period. The test is `overwrite_from_the_members_own_deleted_file_is_undone`. A colleague's file that was moved over another still stays, and is listed.
+- The search for sources needed every home, so one outage blocked the restore everywhere. An option to skip the search would delete moved files. Now an incomplete search restores what was overwritten or deleted,
+  and keeps each new file whose content the tree did not have. The test is `fixed/member_restore_continues_beside_cut_off_home.py`.

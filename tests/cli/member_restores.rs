@@ -147,3 +147,16 @@ async fn renames_are_undone_in_a_full_volume() -> Result<()> {
     assert_eq!(read_tree(&ana).await?, expected);
     Ok(())
 }
+
+#[tokio::test]
+async fn overwrite_from_the_members_own_deleted_file_is_undone() -> Result<()> {
+    let (_fleet, ana, ben) = launch_drive().await?;
+    ana.run_script(&format!("{SAVE}; save old plan; {RECORD_TIME}")).await?;
+    ben.run_script(
+        "echo bad | meshdrive put - scratch/plan; meshdrive cp --force scratch/plan job/plan; meshdrive rm scratch/plan",
+    )
+    .await?;
+    ana.run_script(RESTORE).await?;
+    assert_eq!(read_tree(&ana).await?, "plan:old");
+    Ok(())
+}

@@ -15,23 +15,34 @@ const PAGE_LENGTH: usize = 1000;
 /// Many deleted files may be equal. Omitting a source can only keep a copy.
 const MAX_SOURCE_COUNT: usize = 4;
 
-/// Lists the versions in the whole drive that match `filter`.
-async fn list_changes(drive: &dyn Drive, filter: &ChangeFilter, options: ReadOptions) -> DriveResult<Vec<VersionInfo>> {
-    let (mut versions, mut page_filter) = (Vec::new(), filter.clone());
+/// Versions from the whole drive, except for the parts that are unreachable.
+#[derive(Default)]
+struct ReachableVersions {
+    versions: Vec<VersionInfo>,
+    is_complete: bool,
+}
+
+/// Lists the versions that match `filter`.
+async fn list_changes(
+    drive: &dyn Drive,
+    filter: &ChangeFilter,
+    options: ReadOptions,
+) -> DriveResult<ReachableVersions> {
+    let (mut changes, mut page_filter) =
+        (ReachableVersions { versions: Vec::new(), is_complete: true }, filter.clone());
     loop {
         let page = match drive.query_changes(&DrivePath::ROOT, page_filter.clone(), PAGE_LENGTH, options).await {
             Err(error) if allows_walk(&error) => {
-                return walk_changes(drive, &DrivePath::ROOT, filter, usize::MAX, options).await;
+                return match walk_changes(drive, &DrivePath::ROOT, filter, usize::MAX, options).await {
+                    Err(DriveError::Unavailable(_)) => Ok(ReachableVersions::default()),
+                    result => Ok(ReachableVersions { versions: result?, is_complete: true }),
+                };
             }
             result => result?,
         };
-        if let Some(volume) = page.omitted_volumes.first() {
-            return Err(DriveError::Unavailable(format!(
-                "the home of the volume {volume} is unreachable, and the member may have moved files from there"
-            )));
-        }
-        versions.extend(page.versions);
-        let Some(cursor) = page.next_cursor else { return Ok(versions) };
+        changes.is_complete &= page.omitted_volumes.is_empty();
+        changes.versions.extend(page.versions);
+        let Some(cursor) = page.next_cursor else { return Ok(changes) };
         page_filter.cursor = Some(cursor.parse()?);
     }
 }
@@ -41,15 +52,22 @@ fn is_deletion(version: &VersionInfo) -> bool {
 }
 
 /// Returns the last version of each file that the member of `filter` has deleted, in any volume that `drive` can read.
+///
+/// Outside the tree, it omits the files whose versions the member has all uploaded in the period.
 async fn list_deleted_versions(
     drive: &dyn Drive,
     logs: &[LogHistory],
     filter: &ChangeFilter,
     options: ReadOptions,
-) -> DriveResult<Vec<VersionInfo>> {
+) -> DriveResult<ReachableVersions> {
     let known_etags: HashSet<_> = logs.iter().flat_map(|log| &log.run).map(|version| version.etag).collect();
-    let mut deletions = list_changes(drive, filter, options).await?;
-    deletions.retain(|version| is_deletion(version) && version.version > 1 && !known_etags.contains(&version.etag));
+    let ReachableVersions { versions: mut deletions, is_complete } = list_changes(drive, filter, options).await?;
+    let own_versions = deletions.iter().filter(|it| it.moved_from.is_none() && it.conflict.is_none());
+    let own_versions: HashSet<_> = own_versions.map(|version| (version.file_id, version.version)).collect();
+    let is_own_file = |deletion: &VersionInfo| {
+        (1..deletion.version).all(|version| own_versions.contains(&(deletion.file_id, version)))
+    };
+    deletions.retain(|version| is_deletion(version) && !is_own_file(version) && !known_etags.contains(&version.etag));
     let read_base = |deletion: VersionInfo| async move {
         let options =
             ReadOptions { file_key: Some(deletion.file_id.0), version: Some(deletion.version - 1), ..options };
@@ -63,7 +81,8 @@ async fn list_deleted_versions(
         stream::iter(deletions).map(read_base).buffer_unordered(MAX_CONCURRENT_HISTORIES).try_collect().await?;
     let known_deletions = logs.iter().flat_map(LogHistory::iterate_run).filter(|(_, version)| is_deletion(version));
     let bases = bases.into_iter().flatten().chain(known_deletions.filter_map(|(base, _)| base.cloned()));
-    Ok(bases.filter(|base| base.kind == FileKind::File && base.content_id.is_some()).collect())
+    let versions = bases.filter(|base| base.kind == FileKind::File && base.content_id.is_some()).collect();
+    Ok(ReachableVersions { versions, is_complete })
 }
 
 /// Returns the path of the original file, if `version` is a conflict copy of a version by another member than its author.
@@ -74,6 +93,15 @@ pub fn find_conflict_source(version: &VersionInfo) -> Option<DrivePath> {
 
 fn get_name(version: &VersionInfo) -> Option<&str> {
     version.path.iterate_names().next_back()
+}
+
+/// Sets `is_origin_unknown` of each new file whose content the tree did not have before.
+fn mark_new_files(logs: &mut [LogHistory]) {
+    let past_ids: HashSet<_> = logs.iter().filter_map(|log| log.past.as_ref()?.content_id.clone()).collect();
+    for log in logs.iter_mut().filter(|log| log.past.is_none()) {
+        let content_id = log.current.as_ref().and_then(|current| current.content_id.as_ref());
+        log.is_origin_unknown = content_id.is_some_and(|id| !past_ids.contains(id));
+    }
 }
 
 /// Sets `moved_from` of each such version in the runs of `logs`, and fills their `copy_sources`.
@@ -87,7 +115,11 @@ pub(super) async fn trace_copies(
     if !logs.iter().flat_map(|log| &log.run).any(is_candidate) {
         return Ok(());
     }
-    let deleted_versions = list_deleted_versions(drive, logs, filter, options).await?;
+    let ReachableVersions { versions: deleted_versions, is_complete } =
+        list_deleted_versions(drive, logs, filter, options).await?;
+    if !is_complete {
+        mark_new_files(logs);
+    }
     let tree_file_ids: HashSet<_> = logs.iter().map(|log| log.file_id).collect();
     // A copy through a mount or `sync` is a new upload, which has only the size and the modification time of its source.
     let get_stamp = |version: &VersionInfo| (version.size, version.modified_ns);
