@@ -197,7 +197,7 @@ async fn download_tree(
     let (mut items, mut errors) = (Vec::new(), Vec::from_iter(listing_errors));
     // The listing of a home that is cut off succeeds with what had left it, which is no current backup.
     let top_paths = listing.entries.iter().map(|listed| &listed.path).filter(|path| path.iterate_names().count() == 1);
-    for path in top_paths.chain([root]) {
+    for path in top_paths.chain(excluded.is_in_home(root).then_some(root)) {
         if excluded.is_cut_off(path) && !downloader.is_backup {
             let detail = "its servers are unreachable, so its copy may be out of date";
             errors.push(anyhow::Error::from(DriveError::Unavailable(detail.to_owned())).context(path.clone()));

@@ -105,6 +105,11 @@ impl ExcludedPaths {
         !path.is_root() && self.status.as_ref().is_some_and(is_cut_off)
     }
 
+    pub fn is_in_home(&self, path: &DrivePath) -> bool {
+        let volume = self.status.as_ref().and_then(|status| find_volume(&status.volumes, path));
+        volume.is_some_and(|volume| volume.site.is_some())
+    }
+
     /// Returns the homes that are neither cut off nor excluded, if all other paths are cut off.
     pub fn list_isolated_homes(&self) -> Vec<DrivePath> {
         let volumes = self.status.iter().filter(|status| status.cut_off).flat_map(|status| &status.volumes);
