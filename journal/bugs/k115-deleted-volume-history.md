@@ -23,3 +23,6 @@ the existing rule that nothing is deleted before every restore has succeeded doe
 **Cost.** A past listing of the root reads the root directory of each deleted volume. Current reads are unchanged.
 
 **Tests.** `deleted_volume_keeps_its_history_and_a_restore_of_the_root_deletes_nothing`, `sync_into_a_deleted_volume_reports_its_files_as_failed`.
+
+`tree_commands_keep_the_root_directory_of_a_volume` asserted this bug: that the history is gone, and that the restore succeeds without the volume's file. It failed in the first full run after the fix.
+It now expects the history and that refusal, and restores to a time when the volume was empty.

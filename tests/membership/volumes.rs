@@ -61,14 +61,16 @@ async fn tree_commands_keep_the_root_directory_of_a_volume() -> Result<()> {
     run_command("mv -T tree camp").await?;
     assert_eq!(run_command("cat camp/plan").await?, "text");
 
-    let restored_time = jiff::Timestamp::now();
+    let time_with_file = jiff::Timestamp::now();
     run_command("rm archive/plan").await?;
+    let restored_time = jiff::Timestamp::now();
     run_command("volume delete archive").await?;
-    for arguments in ["ls archive", "log archive/plan"] {
-        assert_error_contains(run_command(arguments).await, "does not exist");
-    }
+    assert_error_contains(run_command("ls archive").await, "does not exist");
+    assert_eq!(run_command("cat archive/plan --version 1").await?, "text");
     run_command("volume create later").await?;
     run_command("cp camp/plan later/plan").await?;
+    assert_error_contains(run_command(&format!("restore -r / --at {time_with_file}")).await, "archive");
+    assert_eq!(run_command("cat later/plan").await?, "text");
     run_command(&format!("restore -r / --at {restored_time}")).await?;
     assert_eq!(run_command("ls later").await?, "");
 
