@@ -1,0 +1,52 @@
+# Independent testing of release 0.4.0
+
+All of it was model-run. Each tester had the promises, the binary and an own network namespace, and none tested an own change. A find needed a script that repeats it.
+
+## Before the fixes
+
+Three testers had about 45 minutes each.
+
+| Part | Finds | The worst |
+| --- | --- | --- |
+| Operations: upgrades, restores, `recover` | 10 | After an upgrade from 0.3.0, files were reported as damaged, and no peer of a drive with a volume started. Both builds claimed the same format and protocol. |
+| Access lists, quotas, the gateway, member restores | 14 | `restore --member` deleted files that the member had only moved between volumes. |
+| Saves, moves, listings and the catalog | 9, of which 5 confirmed earlier leads | In a closed volume, a confirmed upload into a removed directory was in no listing. |
+
+The upgrade failed because no fixture had been written by the previous release's own binary with a volume and a cold start. `release-0.3.0` is one.
+
+## After the fixes
+
+Two other testers compared the builds before and after, for about 20 minutes. Five of their seven finds were regressions, so a fix needs this step.
+
+| Find | Result |
+| --- | --- |
+| With shared hosts, one crash stopped saves | [Fixed](bugs/k106-record-on-two-acceptors.md), except in a home on 3 hosts |
+| `restore --member` left a file overwritten | [Fixed](bugs/member-restore-deleted-copies.md) |
+| One cut-off home blocked `restore --member` everywhere | [Fixed](bugs/member-restore-deleted-copies.md) |
+| Reads of a complete pin failed at a cut-off site | Fixed for `get -r`, which now reports an outdated copy only for a home (`fixed/get_fetches_pin_at_cut_off_site.py`). Open for `find` and `conflicts`. |
+| A first upload on the page leaves a needless copy of a binary file | Open. Avoiding it would let a cancelled download replace a colleague's edit again. |
+| `mv` within a volume leaves a database's log | Open, and no regression |
+| A pinned listing briefly splits a file set after a home's outage | Open, and no regression: 12 of 1,823 and 77 of 1,994 listings. The first pinned version of a file probably does not wait for the parts of its last transaction. |
+
+One changed test became weaker: `uploads.test.js` no longer shows that a complete rewrite after a download is saved without a copy, because it is not.
+
+No independent tester has tried the fixes in this table, restores and `sync` moves in a full volume, crashes of the gateway, rebalancing, file sets on slow links, or the fixes for closed volumes, quotas and a first `recover`.
+
+## Leads without a script
+
+- A `mv` stalled for 120 s when its volume became read-only, in 2 of 11 runs.
+- A new home that was cut off before its first save refused one for 120 s, in the only run.
+- A loop of `mv` over a shapefile's parts into another volume exits with 4 for the parts that the `.shp` has taken along.
+- `cp --force r.shp DIR/` keeps an old `r.qix` if `DIR` has no `r.shp`.
+- On one machine, 24 and 48 laptops that created files below the same missing directories took under 1 s. That failure needs latency.
+- By reading, a lost `.shp` and one silent server block its other parts, and `moves.rs` derives a directory ID without the recovery's key version.
+
+## Simulated schedules that still fail
+
+At 7abfecf5, 4 of 3,642 home schedules among the seeds 1000010000 to 1000160000 fail. No cause is established. A change of the protocol shifts the schedules, so replay them at that commit.
+
+| Seeds | Rule | Seen |
+| --- | --- | --- |
+| 1000064604, 1000101382 | `Recovery` | After a home's move, one server of the new site fails every copy of a version, and sends no more fetches. Perhaps a fetch that never ends keeps its claim in `InFlightTable`. |
+| 1000127467 | `BootIdsAreCurrent` | A power loss everywhere, then an outage, with a repair delay of 1 s. |
+| 1000137642 | `Recovery` | After a home's move and a new epoch, a peer stays catching up on its shard. |
