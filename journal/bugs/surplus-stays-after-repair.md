@@ -10,4 +10,5 @@ The script required a sum below 55.3 MB, and passed whenever a dip reached that:
 **Cause.** Not traced. A share is a tenth or a fifth of a server's part there, and the threshold is 5%, so moves may overshoot. That alone is not enough: with the same files and no fault, copying ended within 15 s in 3 runs, and within 30 s after two restarts in one.
 
 **The script.** Its subject is [K103](k103-failed-copy-stops-collection.md), a server that frees nothing. The sum also measured this bug. It now requires that *each* server retains less than one copy of all kept files, after the
-affected one has retained 8 MiB more than that. `cases/surplus_stays_after_repair.py` is for this bug.
+affected one has retained 8 MiB more than that. A reviewer found that weaker for a partial leak, so it then deletes those files too, and requires a sum below 1 MiB.
+`cases/surplus_stays_after_repair.py` is for this bug.
