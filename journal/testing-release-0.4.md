@@ -22,7 +22,7 @@ Two other testers compared the builds before and after, for about 20 minutes. Fi
 | --- | --- |
 | With shared hosts, one crash stopped saves | [Fixed](bugs/k106-record-on-two-acceptors.md), except in a home on 3 hosts |
 | `restore --member` left a file overwritten | [Fixed](bugs/member-restore-deleted-copies.md) |
-| One cut-off home blocked `restore --member` everywhere | [Fixed](bugs/member-restore-deleted-copies.md) |
+| One cut-off home blocked `restore --member` everywhere | [Open](bugs/member-restore-deleted-copies.md): a fix hid a moved file, and was undone |
 | Reads of a complete pin failed at a cut-off site | Fixed for `get -r`, which now reports an outdated copy only for a home (`fixed/get_fetches_pin_at_cut_off_site.py`). Open for `find` and `conflicts`. |
 | A first upload on the page leaves a needless copy of a binary file | Open. Avoiding it would let a cancelled download replace a colleague's edit again. |
 | `mv` within a volume leaves a database's log | Open, and no regression |
@@ -30,7 +30,7 @@ Two other testers compared the builds before and after, for about 20 minutes. Fi
 
 One changed test became weaker: `uploads.test.js` no longer shows that a complete rewrite after a download is saved without a copy, because it is not.
 
-No independent tester has tried the fixes in this table, restores and `sync` moves in a full volume, crashes of the gateway, rebalancing, file sets on slow links, or the fixes for closed volumes, quotas and a first `recover`.
+A third tester had 8 minutes for the fixes in this table, and found two regressions in those of `restore --member`. No independent tester has tried their last form, restores and `sync` moves in a full volume, crashes of the gateway, rebalancing, file sets on slow links, or the fixes for closed volumes, quotas and a first `recover`.
 
 ## Leads without a script
 

@@ -35,3 +35,5 @@ The rule is now: 3 *acceptors* have the record, on as many hosts, up to 3, as th
 With a host for each server, both rules are equal. The test is `fixed/saves_continue_with_shared_hosts.py`.
 
 A home on 3 hosts has only 3 acceptors, however many servers they run, so it still stops until a spare replaces the crashed one (`cases/home_on_three_hosts_stops_after_one_crash.py`).
+
+With shared hosts, those shards still wait until the proposer counts the server as down: about 9.6 s after a kill, although `status` reports it at 3 s. A save with a shorter timeout gets `outcome_unknown`.

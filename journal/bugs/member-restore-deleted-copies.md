@@ -24,5 +24,7 @@ Model-run testing found both.
 
 - A member copied an own new file over a colleague's and deleted the source. That counted as a move from outside, so the colleague's file stayed replaced. A source outside the tree is now ignored
   if the member has uploaded all its versions in the period. The test is `overwrite_from_the_members_own_deleted_file_is_undone`. A colleague's file that was moved over another still stays, and is listed.
-- The search for sources needed every home, so one outage blocked the restore everywhere. An option to skip the search would delete moved files. Now an incomplete search restores what was overwritten or deleted,
-  and keeps each new file whose content the tree did not have. The test is `fixed/member_restore_continues_beside_cut_off_home.py`.
+  The first form of that rule deleted a colleague's file that the member had moved to another volume, appended to and moved again, as a further test found. So a new file is a source after all if one of its versions may be
+  a copy of a source (`add_copied_files`). The test is `colleagues_file_stays_after_two_moves_between_volumes_and_an_append`.
+- **Open.** The search for sources needs every home, so one outage blocks the restore everywhere (`cases/member_restore_fails_beside_cut_off_home.py`). One attempt restored the overwritten and deleted files, and kept the new ones.
+  It was undone: in 3 of 3 runs it replaced a colleague's file that the member had moved out of the cut-off home onto another, without a message. A fix must also keep the replaced content under another name, or list it.

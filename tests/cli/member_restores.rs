@@ -160,3 +160,19 @@ async fn overwrite_from_the_members_own_deleted_file_is_undone() -> Result<()> {
     assert_eq!(read_tree(&ana).await?, "plan:old");
     Ok(())
 }
+
+#[tokio::test]
+async fn colleagues_file_stays_after_two_moves_between_volumes_and_an_append() -> Result<()> {
+    let (fleet, ana, ben) = launch_drive().await?;
+    fleet.create_volume("scratch", None).await?;
+    ben.retry_script("meshdrive ls scratch").await?;
+    ana.run_script(&format!("{SAVE}; save old plan; echo first | meshdrive put - archive/log; {RECORD_TIME}")).await?;
+    ben.run_script(
+        "meshdrive cat --consistency latest archive/log; meshdrive mv archive/log scratch/log
+        echo second | meshdrive append scratch/log -; meshdrive mv scratch/log job/log",
+    )
+    .await?;
+    assert_contains(&ana.run_script(RESTORE).await?, &["keep job/log: it was moved here from scratch/log"]);
+    assert_eq!(read_tree(&ana).await?, "log:first log:second plan:old");
+    Ok(())
+}

@@ -42,8 +42,6 @@ pub(super) struct LogHistory {
     pub copy_sources: Vec<(VersionInfo, Vec<VersionInfo>)>,
     /// Whether the record of the version before `run` has been collected.
     pub is_past_unknown: bool,
-    /// Whether `current` is a new file that may have been moved from an unreachable part of the drive.
-    pub is_origin_unknown: bool,
     /// Whether there is a run, and `current` equals `past`.
     pub is_as_before: bool,
 }

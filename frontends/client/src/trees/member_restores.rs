@@ -62,9 +62,6 @@ impl Log {
         let (is_undone, reason) = match &later[..] {
             _ if run.is_empty() || history.is_as_before || is_volume => (false, None),
             _ if history.is_past_unknown => (false, Some("its earlier version is past the retention period".into())),
-            [] if history.is_origin_unknown => {
-                (false, Some("it may have been moved from an unreachable part of the drive: repeat this later".into()))
-            }
             [] => (true, None),
             [deletion] if deletion.deleted && has_removed_past() => (true, None),
             [.., newest] => (false, Some(describe_later_change(newest))),

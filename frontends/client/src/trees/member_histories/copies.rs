@@ -15,34 +15,23 @@ const PAGE_LENGTH: usize = 1000;
 /// Many deleted files may be equal. Omitting a source can only keep a copy.
 const MAX_SOURCE_COUNT: usize = 4;
 
-/// Versions from the whole drive, except for the parts that are unreachable.
-#[derive(Default)]
-struct ReachableVersions {
-    versions: Vec<VersionInfo>,
-    is_complete: bool,
-}
-
-/// Lists the versions that match `filter`.
-async fn list_changes(
-    drive: &dyn Drive,
-    filter: &ChangeFilter,
-    options: ReadOptions,
-) -> DriveResult<ReachableVersions> {
-    let (mut changes, mut page_filter) =
-        (ReachableVersions { versions: Vec::new(), is_complete: true }, filter.clone());
+/// Lists the versions in the whole drive that match `filter`.
+async fn list_changes(drive: &dyn Drive, filter: &ChangeFilter, options: ReadOptions) -> DriveResult<Vec<VersionInfo>> {
+    let (mut versions, mut page_filter) = (Vec::new(), filter.clone());
     loop {
         let page = match drive.query_changes(&DrivePath::ROOT, page_filter.clone(), PAGE_LENGTH, options).await {
             Err(error) if allows_walk(&error) => {
-                return match walk_changes(drive, &DrivePath::ROOT, filter, usize::MAX, options).await {
-                    Err(DriveError::Unavailable(_)) => Ok(ReachableVersions::default()),
-                    result => Ok(ReachableVersions { versions: result?, is_complete: true }),
-                };
+                return walk_changes(drive, &DrivePath::ROOT, filter, usize::MAX, options).await;
             }
             result => result?,
         };
-        changes.is_complete &= page.omitted_volumes.is_empty();
-        changes.versions.extend(page.versions);
-        let Some(cursor) = page.next_cursor else { return Ok(changes) };
+        if let Some(volume) = page.omitted_volumes.first() {
+            return Err(DriveError::Unavailable(format!(
+                "the home of the volume {volume} is unreachable, and the member may have moved files from there"
+            )));
+        }
+        versions.extend(page.versions);
+        let Some(cursor) = page.next_cursor else { return Ok(versions) };
         page_filter.cursor = Some(cursor.parse()?);
     }
 }
@@ -59,15 +48,19 @@ async fn list_deleted_versions(
     logs: &[LogHistory],
     filter: &ChangeFilter,
     options: ReadOptions,
-) -> DriveResult<ReachableVersions> {
+) -> DriveResult<Vec<VersionInfo>> {
     let known_etags: HashSet<_> = logs.iter().flat_map(|log| &log.run).map(|version| version.etag).collect();
-    let ReachableVersions { versions: mut deletions, is_complete } = list_changes(drive, filter, options).await?;
-    let own_versions = deletions.iter().filter(|it| it.moved_from.is_none() && it.conflict.is_none());
-    let own_versions: HashSet<_> = own_versions.map(|version| (version.file_id, version.version)).collect();
-    let is_own_file = |deletion: &VersionInfo| {
-        (1..deletion.version).all(|version| own_versions.contains(&(deletion.file_id, version)))
-    };
-    deletions.retain(|version| is_deletion(version) && !is_own_file(version) && !known_etags.contains(&version.etag));
+    let changes = list_changes(drive, filter, options).await?;
+    let unmoved_versions = changes.iter().filter(|it| it.moved_from.is_none() && it.conflict.is_none());
+    let unmoved_versions: HashMap<_, _> = unmoved_versions.map(|it| ((it.file_id, it.version), it)).collect();
+    let (mut deletions, mut new_files) = (Vec::new(), Vec::new());
+    for deletion in changes.iter().filter(|it| is_deletion(it) && it.version > 1 && !known_etags.contains(&it.etag)) {
+        let versions = (1..deletion.version).map(|version| unmoved_versions.get(&(deletion.file_id, version)).copied());
+        match versions.collect::<Option<Vec<_>>>() {
+            Some(versions) => new_files.push(versions),
+            None => deletions.push(deletion.clone()),
+        }
+    }
     let read_base = |deletion: VersionInfo| async move {
         let options =
             ReadOptions { file_key: Some(deletion.file_id.0), version: Some(deletion.version - 1), ..options };
@@ -81,8 +74,31 @@ async fn list_deleted_versions(
         stream::iter(deletions).map(read_base).buffer_unordered(MAX_CONCURRENT_HISTORIES).try_collect().await?;
     let known_deletions = logs.iter().flat_map(LogHistory::iterate_run).filter(|(_, version)| is_deletion(version));
     let bases = bases.into_iter().flatten().chain(known_deletions.filter_map(|(base, _)| base.cloned()));
-    let versions = bases.filter(|base| base.kind == FileKind::File && base.content_id.is_some()).collect();
-    Ok(ReachableVersions { versions, is_complete })
+    let mut sources = Vec::from_iter(bases.filter(has_content));
+    add_copied_files(&mut sources, new_files);
+    Ok(sources)
+}
+
+fn has_content(version: &VersionInfo) -> bool {
+    version.kind == FileKind::File && version.content_id.is_some()
+}
+
+/// A copy through a mount or `sync` is a new upload, which has only the size and the modification time of its source.
+fn get_stamp(version: &VersionInfo) -> (u64, i64) {
+    (version.size, version.modified_ns)
+}
+
+/// Adds to `sources` the last version of each of `new_files` that has a version which may be a copy of a source.
+fn add_copied_files(sources: &mut Vec<VersionInfo>, mut new_files: Vec<Vec<&VersionInfo>>) {
+    let mut start_index = 0;
+    while start_index < sources.len() {
+        let content_ids: HashSet<_> = sources[start_index..].iter().map(|source| source.content_id.clone()).collect();
+        let stamps: HashSet<_> = sources[start_index..].iter().map(get_stamp).collect();
+        let is_copy = |it: &&VersionInfo| content_ids.contains(&it.content_id) || stamps.contains(&get_stamp(it));
+        start_index = sources.len();
+        let copies = new_files.extract_if(.., |versions| versions.iter().any(is_copy));
+        sources.extend(copies.filter_map(|mut versions| versions.pop().cloned()).filter(has_content));
+    }
 }
 
 /// Returns the path of the original file, if `version` is a conflict copy of a version by another member than its author.
@@ -93,15 +109,6 @@ pub fn find_conflict_source(version: &VersionInfo) -> Option<DrivePath> {
 
 fn get_name(version: &VersionInfo) -> Option<&str> {
     version.path.iterate_names().next_back()
-}
-
-/// Sets `is_origin_unknown` of each new file whose content the tree did not have before.
-fn mark_new_files(logs: &mut [LogHistory]) {
-    let past_ids: HashSet<_> = logs.iter().filter_map(|log| log.past.as_ref()?.content_id.clone()).collect();
-    for log in logs.iter_mut().filter(|log| log.past.is_none()) {
-        let content_id = log.current.as_ref().and_then(|current| current.content_id.as_ref());
-        log.is_origin_unknown = content_id.is_some_and(|id| !past_ids.contains(id));
-    }
 }
 
 /// Sets `moved_from` of each such version in the runs of `logs`, and fills their `copy_sources`.
@@ -115,14 +122,8 @@ pub(super) async fn trace_copies(
     if !logs.iter().flat_map(|log| &log.run).any(is_candidate) {
         return Ok(());
     }
-    let ReachableVersions { versions: deleted_versions, is_complete } =
-        list_deleted_versions(drive, logs, filter, options).await?;
-    if !is_complete {
-        mark_new_files(logs);
-    }
+    let deleted_versions = list_deleted_versions(drive, logs, filter, options).await?;
     let tree_file_ids: HashSet<_> = logs.iter().map(|log| log.file_id).collect();
-    // A copy through a mount or `sync` is a new upload, which has only the size and the modification time of its source.
-    let get_stamp = |version: &VersionInfo| (version.size, version.modified_ns);
     let mut by_content = HashMap::<_, Vec<_>>::new();
     let (mut by_name, mut by_stamp) = (HashMap::<_, Vec<_>>::new(), HashMap::<_, Vec<_>>::new());
     for version in &deleted_versions {

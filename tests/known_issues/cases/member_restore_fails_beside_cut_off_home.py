@@ -1,6 +1,8 @@
 """A member overwrites one file and creates another, in a home and outside it. The home's site is then cut off.
 
-Expected: `restore --member` undoes the overwrite on each side. It keeps the new file, which may have been moved from the other side.
+`restore --member` fails on both sides, and changes nothing.
+
+Expected: it undoes the overwrite on each side. It keeps the new file, which may have been moved from the other side.
 """
 
 from datetime import datetime, timezone
