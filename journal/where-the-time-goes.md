@@ -134,3 +134,12 @@ So 42 peers took twice as long as on one quiet machine, and the ratios below com
 - **A fan-out** of 200 MB at 5 MB/s ended after 120 s, 3.0 times one copy. The save itself took 1.34 times, and the median laptop 1.58. The writer sent 1.00 copies, and all 1,501 were verified.
   Half the rate gave a worse ratio than in the first run, which speaks against its guess that CPU time set the limit. Two other causes are likely, and were not separated. With 191 chunks, each hop of a tree costs 0.5% of the time,
   against 0.05% in the earlier runs with 2,000. And a laptop sends 0.97 copies at the median, so its uplink has no slack with which to catch up after a stall.
+
+## Real programs' saves and crowds
+
+### The question
+
+The earlier tables had no shapefile parts and no crowds, which the `office` load now has. On one machine, 120 servers and 2,280 laptops lack CPU time, so a crowd's
+waiting cannot be told from the machine's. The question for more machines is therefore: at full size, where does the time of these saves go, how many messages and disk bytes does a save cost,
+and what gives way at 500 saves a second and with 2,400 watchers? It is asked of 6a77c4d9, and again after the changes to contention and admission.
+The smallest fleet is again one machine for each of the 30 sites, and one for the load.

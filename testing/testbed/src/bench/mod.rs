@@ -4,6 +4,7 @@ mod floor;
 mod injection;
 mod report;
 mod resources;
+mod save_groups;
 mod site_shares;
 mod uplink_usage;
 mod watchers;
@@ -50,7 +51,13 @@ pub struct BenchOptions {
     /// The number of files that exist before the load starts.
     #[arg(long, default_value = "1000")]
     files: NonZeroUsize,
-    /// The size of each of those files.
+    /// How many of those files are created at once. Default: 2 for each server, and at least 32.
+    #[arg(long)]
+    preload_concurrency: Option<NonZeroUsize>,
+    /// The number of saves in a crowd.
+    #[arg(long, default_value = "6")]
+    crowd_size: NonZeroUsize,
+    /// The size of each initial file.
     #[arg(long, default_value = "10KB")]
     file_size: ByteSize,
     /// The size of every save. Default: log-normal with a median of 10 KB and a mean of 200 KB.
@@ -125,9 +132,9 @@ async fn measure_deployment(options: &BenchOptions, deployment: Arc<Deployment>)
     let watchers = Watchers::start(workload.iter_healthy_endpoints().take(options.watchers), &prefix).await?;
 
     let start = Timestamp::now() + options.warmup;
-    let load = run_open_loop(options.rate, options.warmup + options.duration, options.deployment.seed, {
+    let load = run_open_loop(workload.get_group_rate(), options.warmup + options.duration, options.deployment.seed, {
         let workload = workload.clone();
-        move |scheduled_start, rng| Some(workload.clone().run_trial(scheduled_start, rng))
+        move |scheduled_start, rng| Some(workload.clone().run_group(scheduled_start, rng))
     });
     let measurement = async {
         tokio::time::sleep(options.warmup).await;
@@ -135,7 +142,8 @@ async fn measure_deployment(options: &BenchOptions, deployment: Arc<Deployment>)
     };
     let (trials, (earlier_bytes, mut resources), faults) =
         tokio::join!(load, measurement, inject_faults(options, &deployment, &workload.recorder, start));
-    let mut trials = trials?;
+    let mut trials = Vec::from_iter(trials?.into_iter().collect::<Result<Vec<_>>>()?.into_iter().flatten());
+    trials.sort_by_cached_key(|trial| trial.scheduled_start);
     trials.retain(|trial| trial.scheduled_start >= start);
     std::fs::write(deployment.output_directory.join("trials.json"), serde_json::to_vec(&trials)?)?;
     resources.extend(uplink_usage::summarize_usage(&deployment, &trials, &earlier_bytes));

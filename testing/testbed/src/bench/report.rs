@@ -7,6 +7,7 @@ use std::time::Duration;
 use serde::Serialize;
 
 use super::BenchOptions;
+use super::save_groups::CROWD_PREFIX;
 use super::workload::{ReadTimes, Trial};
 use crate::check::CheckReport;
 use crate::record::{Fault, Timestamp};
@@ -72,6 +73,8 @@ pub(super) struct Latencies {
     name: String,
     conflict_count: usize,
     failed_save_count: usize,
+    /// The failed saves, by the code of their reply, and the time until it.
+    failure_ms: BTreeMap<String, Percentiles>,
     failed_read_count: usize,
     saved_ms: Percentiles,
     /// Without the failed saves.
@@ -89,8 +92,14 @@ impl Latencies {
         let (conflicts, trials): (Vec<_>, Vec<_>) =
             trials.iter().filter(|trial| filter(trial)).partition(|trial| is_conflict(trial));
         let reads = || trials.iter().filter_map(|trial| trial.reads);
+        let mut failure_ms: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        for (trial, reply) in trials.iter().filter_map(|trial| Some((trial, trial.outcome.as_ref().err()?))) {
+            let duration_ms = trial.save_end.count_ms_since(trial.scheduled_start);
+            failure_ms.entry(reply.get_code().to_owned()).or_default().push(duration_ms);
+        }
         Self {
             name,
+            failure_ms: failure_ms.into_iter().map(|(code, times)| (code, times.into_iter().collect())).collect(),
             conflict_count: conflicts.len(),
             failed_save_count: trials.iter().filter(|trial| trial.outcome.is_err()).count(),
             saved_ms: trials.iter().map(|trial| get_saved_ms(trial)).collect(),
@@ -143,7 +152,11 @@ pub(super) fn group_trials(trials: &[Trial], faults: &[Fault], start: Timestamp)
     let slowest_trials = list_slowest_trials(trials);
     Groups {
         headline: by_size("up to 1 MiB", HEADLINE_SIZE),
-        by_size: vec![by_size("up to 64 KiB", SMALL_SIZE), by_size("any size", u64::MAX)],
+        by_size: vec![
+            by_size("up to 64 KiB", SMALL_SIZE),
+            by_size("any size", u64::MAX),
+            select("without crowds".to_owned(), &|trial| !trial.kind.starts_with(CROWD_PREFIX)),
+        ],
         by_kind: by_kind.collect(),
         slowest_kinds: count_kinds(&slowest_trials),
         slowest_trials,
@@ -173,6 +186,10 @@ impl fmt::Display for BenchReport {
             writeln!(formatter, "{name:<36}{percentiles}")?;
         }
         writeln!(formatter, "{:<36}{}", "read of a popular file, ms", headline.other_read_ms)?;
+        for (code, percentiles) in &headline.failure_ms {
+            writeln!(formatter, "{:<36}{percentiles}", format!("saves with {code}, ms"))?;
+        }
+        writeln!(formatter, "{:<36}{}", "successful saves, ms", headline.successful_save_ms)?;
         if let Some(percentiles) = &self.watcher_delay_ms {
             writeln!(formatter, "{:<36}{percentiles}", "success to all watchers, ms")?;
         }

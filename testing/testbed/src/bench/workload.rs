@@ -1,6 +1,7 @@
 //! The benchmark's files, saves and reads.
 
 use std::collections::BTreeSet;
+use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
@@ -14,6 +15,7 @@ use serde::Serialize;
 use super::BenchOptions;
 use super::floor::FloorModel;
 use super::injection::list_affected_peers;
+use super::save_groups::Shapefiles;
 use super::site_shares::SiteShares;
 use crate::client::Version;
 use crate::content::CELL_BYTES;
@@ -53,8 +55,21 @@ pub(super) enum WorkloadKind {
     NewDirectories,
     /// Appends and patches to each file in turn. The reader fetches only the changed range. Use it with --file-size.
     RangeEdits,
-    /// Like `mixed`, in directories 3 to 5 levels deep, and with one save in 15 into a new directory.
+    /// Like `mixed`, in directories 3 to 5 levels deep, with new directories, parts of shapefiles and crowds.
     Office,
+    /// Only crowds of --crowd-size saves, which create files below the same 4 new directories at once.
+    CrowdCreates,
+    /// Only crowds of --crowd-size saves, which append to one file at once.
+    CrowdAppends,
+}
+
+/// The input of a [`Trial`].
+pub(super) struct Save {
+    pub kind: String,
+    pub write: Write,
+    pub size: u64,
+    /// The result of [`SiteShares::sample_clients`].
+    pub clients: [usize; 3],
 }
 
 /// One scheduled save and its reads.
@@ -96,11 +111,12 @@ pub(super) struct ReadTimes {
 
 pub(super) struct Workload {
     pub recorder: Recorder,
-    options: BenchOptions,
-    deployment: Arc<Deployment>,
+    pub shapefiles: Shapefiles,
+    pub options: BenchOptions,
+    pub deployment: Arc<Deployment>,
     /// Indexes of the endpoints that no fault will hit.
     healthy: Vec<usize>,
-    shares: SiteShares,
+    pub shares: SiteShares,
     floors: Option<FloorModel>,
     /// The initial files, most popular first.
     paths: Vec<String>,
@@ -128,10 +144,12 @@ impl Workload {
         }
 
         let recorder = Recorder::open(&deployment.output_directory, CLIENT_TIMEOUT)?;
+        let shapefiles = Shapefiles::new(&deployment.output_directory, CLIENT_TIMEOUT)?;
         let mut rng = SmallRng::seed_from_u64(options.deployment.seed);
         let floors = FloorModel::from_deployment(&deployment);
         let (paths, edit_count) = Default::default();
-        let mut workload = Self { recorder, options, deployment, healthy, shares, floors, paths, edit_count };
+        let mut workload =
+            Self { recorder, shapefiles, options, deployment, healthy, shares, floors, paths, edit_count };
         // The least popular files are one in each directory, so that all directories exist.
         let paths = (0..workload.options.files.get()).rev().map(|index| match index < workload.count_directories() {
             true => format!("{}/file", workload.format_directory(index)),
@@ -179,7 +197,23 @@ impl Workload {
         self.options.files.get().div_ceil(FILES_PER_DIRECTORY)
     }
 
-    fn sample_new_path(&self, rng: &mut SmallRng) -> String {
+    pub fn sample_existing_path(&self, rng: &mut SmallRng) -> &str {
+        &self.paths[sample_zipf_index(rng, self.paths.len())]
+    }
+
+    /// Returns a path of `directory_count` new directories, the first of which is beside an existing one.
+    pub fn sample_new_directory(&self, rng: &mut SmallRng, directory_count: usize) -> String {
+        let sibling = self.format_directory(sample_zipf_index(rng, self.count_directories()));
+        let directories: String = (0..directory_count).map(|_| format!("/new-{:016x}", rng.random::<u64>())).collect();
+        format!("{}{directories}", split_path(&sibling).0)
+    }
+
+    pub fn sample_save_size(&self, rng: &mut SmallRng) -> u64 {
+        let random_size = sample_size(rng, MEDIAN_SIZE, MEAN_SIZE).min(self.options.max_size.0);
+        self.options.size.map_or(random_size, |size| size.0)
+    }
+
+    pub fn sample_new_path(&self, rng: &mut SmallRng) -> String {
         let rank = sample_zipf_index(rng, self.count_directories());
         format!("{}/file-{:016x}", self.format_directory(rank), rng.random::<u64>())
     }
@@ -190,6 +224,7 @@ impl Workload {
         let best = endpoints.clone().map(|endpoint| (endpoint.kind, endpoint.link)).min();
         let writers = endpoints.filter(|endpoint| Some((endpoint.kind, endpoint.link)) == best);
         let concurrency = MIN_SETUP_CONCURRENCY.max(writers.clone().count() * SETUP_CONCURRENCY_PER_WRITER);
+        let concurrency = self.options.preload_concurrency.map_or(concurrency, NonZeroUsize::get);
         let saves = futures::stream::iter(self.paths.iter().zip(writers.cycle())).map(|(path, writer)| async move {
             let write = self.recorder.build_write(path.clone(), WriteKind::Create, self.options.file_size.0);
             let reply = self.recorder.send_call(writer, Request::Write(write)).await;
@@ -212,8 +247,8 @@ impl Workload {
             WorkloadKind::Mixed | WorkloadKind::Office => {
                 (sample_weighted(rng, &WRITE_MIX), sample_zipf_index(rng, self.paths.len()))
             }
-            WorkloadKind::Creates => (WriteKind::Create, 0),
-            WorkloadKind::HotAppend => (WriteKind::Append, 0),
+            WorkloadKind::Creates | WorkloadKind::CrowdCreates => (WriteKind::Create, 0),
+            WorkloadKind::HotAppend | WorkloadKind::CrowdAppends => (WriteKind::Append, 0),
             WorkloadKind::RangeEdits => {
                 let kind = if rng.random() { WriteKind::Append } else { WriteKind::Patch(rng.random()) };
                 (kind, self.edit_count.fetch_add(1, Ordering::Relaxed) % self.paths.len())
@@ -231,26 +266,34 @@ impl Workload {
         (name.to_owned(), write)
     }
 
-    /// Returns a create below `directory_count` new directories, the first of which is beside an existing one.
+    /// Returns a create below `directory_count` new directories.
     fn sample_write_in_new_directory(&self, rng: &mut SmallRng, directory_count: usize, size: u64) -> (String, Write) {
-        let sibling = self.format_directory(sample_zipf_index(rng, self.count_directories()));
-        let directories: String = (0..directory_count).map(|_| format!("/new-{:016x}", rng.random::<u64>())).collect();
-        let path = format!("{}{directories}/file", split_path(&sibling).0);
+        let path = format!("{}/file", self.sample_new_directory(rng, directory_count));
         (format!("new directories: {directory_count}"), self.recorder.build_write(path, WriteKind::Create, size))
     }
 
-    pub async fn run_trial(self: Arc<Self>, scheduled_start: Timestamp, mut rng: SmallRng) -> Trial {
-        let clients = self.shares.sample_clients(&mut rng);
+    pub fn sample_save(&self, rng: &mut SmallRng) -> Save {
+        let (clients, size) = (self.shares.sample_clients(rng), self.sample_save_size(rng));
+        let (kind, write) = self.sample_write(rng, size);
+        Save { kind, write, size, clients }
+    }
+
+    /// `recorder` records the calls for the saved file.
+    pub async fn run_trial(
+        &self,
+        recorder: &Recorder,
+        save: Save,
+        scheduled_start: Timestamp,
+        mut rng: SmallRng,
+    ) -> Trial {
+        let Save { kind, write, size, clients } = save;
         let [writer, reader, other_reader] = clients.map(|index| &self.deployment.endpoints[index]);
-        let random_size = sample_size(&mut rng, MEDIAN_SIZE, MEAN_SIZE).min(self.options.max_size.0);
-        let size = self.options.size.map_or(random_size, |size| size.0);
-        let (kind, write) = self.sample_write(&mut rng, size);
         let change = write.parts[0].change.clone();
         let payload_bytes = if matches!(change, Change::Delete) { 0 } else { size };
         let is_range_read = self.options.workload == WorkloadKind::RangeEdits;
         let floor_ms =
             self.floors.as_ref().map_or(0.0, |floors| floors.compute_floor_ms(clients[0], clients[1], payload_bytes));
-        let outcome = match self.recorder.send_call(writer, Request::Write(write)).await {
+        let outcome = match recorder.send_call(writer, Request::Write(write)).await {
             Reply::Versions(mut versions) => Ok(versions.remove(0)),
             reply => Err(reply),
         };
@@ -261,14 +304,15 @@ impl Workload {
             let (visible_ms, fetch_ms) = match &outcome {
                 Ok(saved) => {
                     let part = if is_range_read { select_changed_part(&change, saved) } else { ReadPart::Whole };
-                    self.read_saved_version(reader, saved, part, save_end).await
+                    read_saved_version(recorder, reader, saved, part, save_end).await
                 }
                 Err(_) => (f64::INFINITY, f64::INFINITY),
             };
-            let other_path = &self.paths[sample_zipf_index(&mut rng, self.paths.len())];
+            let other_path = self.sample_existing_path(&mut rng);
             let other_part = if is_range_read { ReadPart::Metadata } else { ReadPart::Whole };
             let other_read_ms =
-                self.time_read(other_reader, other_path, ReadMode::Local, other_part, &mut Timestamp::now()).await;
+                time_read(&self.recorder, other_reader, other_path, ReadMode::Local, other_part, &mut Timestamp::now())
+                    .await;
             reads = Some(ReadTimes { visible_ms, fetch_ms, other_read_ms });
         }
         let size = outcome.as_ref().ok().filter(|_| !is_range_read).map_or(size, |saved| saved.size);
@@ -286,32 +330,32 @@ impl Workload {
             reads,
         }
     }
+}
 
-    async fn read_saved_version(
-        &self,
-        reader: &Endpoint,
-        saved: &Version,
-        part: ReadPart,
-        mut clock: Timestamp,
-    ) -> (f64, f64) {
-        let mode = ReadMode::MinVersion(saved.version);
-        let visible_ms = self.time_read(reader, &saved.path, mode, ReadPart::Metadata, &mut clock).await;
-        (visible_ms, self.time_read(reader, &saved.path, mode, part, &mut clock).await)
-    }
+async fn read_saved_version(
+    recorder: &Recorder,
+    reader: &Endpoint,
+    saved: &Version,
+    part: ReadPart,
+    mut clock: Timestamp,
+) -> (f64, f64) {
+    let mode = ReadMode::MinVersion(saved.version);
+    let visible_ms = time_read(recorder, reader, &saved.path, mode, ReadPart::Metadata, &mut clock).await;
+    (visible_ms, time_read(recorder, reader, &saved.path, mode, part, &mut clock).await)
+}
 
-    /// Returns the milliseconds from `clock` until the read is answered, and advances `clock` to then.
-    async fn time_read(
-        &self,
-        reader: &Endpoint,
-        path: &str,
-        mode: ReadMode,
-        part: ReadPart,
-        clock: &mut Timestamp,
-    ) -> f64 {
-        let reply = self.recorder.send_call(reader, Request::Read { path: path.to_owned(), mode, part }).await;
-        let start = std::mem::replace(clock, Timestamp::now());
-        if reply.is_answer() { clock.count_ms_since(start) } else { f64::INFINITY }
-    }
+/// Returns the milliseconds from `clock` until the read is answered, and advances `clock` to then.
+async fn time_read(
+    recorder: &Recorder,
+    reader: &Endpoint,
+    path: &str,
+    mode: ReadMode,
+    part: ReadPart,
+    clock: &mut Timestamp,
+) -> f64 {
+    let reply = recorder.send_call(reader, Request::Read { path: path.to_owned(), mode, part }).await;
+    let start = std::mem::replace(clock, Timestamp::now());
+    if reply.is_answer() { clock.count_ms_since(start) } else { f64::INFINITY }
 }
 
 /// Returns the part of `saved` that `change` wrote.
