@@ -82,6 +82,7 @@ impl Node {
             database: database.clone(),
             signer: directory.identity.clone(),
             authorizer: Arc::default(),
+            retry_budget: Arc::default(),
         };
         network.persist_addresses(&environment.database);
         let roster =

@@ -24,6 +24,7 @@
 //! [`Simulation`] runs the tasks. It dereferences to [`World`], which starts peers and injects faults, and which
 //! tasks may clone.
 
+mod capacity;
 mod clock;
 mod disk;
 mod executor;

@@ -12,6 +12,7 @@ use meshdrive_core::environment::{Handler, Method, Priority, Request, Transport,
 use meshdrive_core::ids::PeerId;
 use parking_lot::Mutex;
 
+use crate::capacity::Capacities;
 use crate::{Event, Process, State, World};
 
 const DEFAULT_LATENCY: Duration = Duration::from_millis(10);
@@ -116,6 +117,7 @@ pub(crate) struct Network {
     message_count: u64,
     uplink_states: BTreeMap<PeerId, UplinkState>,
     site_uplink_rate: Option<u64>,
+    pub capacities: Capacities,
 }
 
 impl Network {
@@ -133,6 +135,7 @@ impl State {
     fn transmit_packet(&mut self, packet: &Packet, extra_delay: Duration) {
         let Message { source, destination, .. } = packet.message;
         let faults = if source == destination { NetworkFaults::default() } else { self.network.faults };
+        let extra_delay = extra_delay + self.network.capacities.reserve_link(&packet.message, self.now);
         if self.generate_bool(faults.loss_probability) {
             return;
         }
@@ -174,7 +177,9 @@ impl World {
             && !state.network.blocked_links.contains(&(source, destination));
         let error_probability = state.network.faults.error_probability;
         if is_reachable && !is_reply {
-            state.add_task(Some(destination), Box::pin(self.clone().handle_request(packet)));
+            let now = state.now;
+            let delay = state.network.capacities.reserve_processor(&packet.message, now);
+            state.add_task(Some(destination), Box::pin(self.clone().handle_request(packet, delay)));
         } else if let Some(reply_sender) = packet.reply_sender
             && (is_reachable || state.generate_bool(error_probability))
         {
@@ -184,7 +189,10 @@ impl World {
         }
     }
 
-    async fn handle_request(self, Packet { message, reply_sender }: Packet) {
+    async fn handle_request(self, Packet { message, reply_sender }: Packet, processor_delay: Duration) {
+        if !processor_delay.is_zero() {
+            self.sleep(processor_delay).await;
+        }
         let Message { source, destination, method, payload, .. } = message;
         let handler = self.lock().get_machine(destination).handlers.get(&method).cloned();
         let reply = match handler {

@@ -82,6 +82,7 @@ impl World {
             database: process,
             signer: Arc::new(FakeSigner::new(peer)),
             authorizer: Arc::default(),
+            retry_budget: Arc::default(),
         }
     }
 

@@ -43,6 +43,23 @@ fn call_takes_one_round_trip() {
 }
 
 #[test]
+fn requests_queue_for_the_processor_and_replies_for_the_link() {
+    let simulation = Simulation::new(0);
+    let (client, _) = start_pair(&simulation);
+    let measure_three_calls = || {
+        let start_time = simulation.get_time();
+        let calls = [(); 3].map(|()| client.call(SERVER, &Increment, SECOND * 10));
+        simulation.block_on(futures::future::try_join_all(calls)).unwrap();
+        (simulation.get_time() - start_time).as_millis()
+    };
+    simulation.set_request_cost(SERVER, |_| SECOND / 10);
+    assert_eq!(measure_three_calls(), 20 + 300);
+    // Each reply has 1 byte.
+    simulation.set_link_rate(SERVER, CLIENT, 1);
+    assert_eq!(measure_three_calls(), 20 + 100 + 3000);
+}
+
+#[test]
 fn one_way_partition_loses_only_the_reply() {
     let simulation = Simulation::new(0);
     let (client, _) = start_pair(&simulation);

@@ -5,6 +5,7 @@
 
 mod database;
 mod methods;
+mod retry_budget;
 mod runtime;
 mod scope_scans;
 mod senders;
@@ -14,6 +15,7 @@ use std::sync::Arc;
 
 pub use database::{Database, Row, StorageError, Table, WriteBatch, get_prefix_end};
 pub use methods::{METHODS, Method, MethodDeclaration};
+pub use retry_budget::RetryBudget;
 pub use runtime::{MonotonicTime, Runtime, TimeoutError, wait_until};
 pub use senders::Authorizer;
 pub use transport::{
@@ -60,4 +62,6 @@ pub struct Environment {
     pub signer: Arc<dyn Signer>,
     /// Checks the senders of requests.
     pub authorizer: Arc<Authorizer>,
+    /// Limits retries and hedges while the servers are congested.
+    pub retry_budget: Arc<RetryBudget>,
 }
