@@ -143,3 +143,39 @@ The earlier tables had no shapefile parts and no crowds, which the `office` load
 waiting cannot be told from the machine's. The question for more machines is therefore: at full size, where does the time of these saves go, how many messages and disk bytes does a save cost,
 and what gives way at 500 saves a second and with 2,400 watchers? It is asked of 6a77c4d9, and again after the changes to contention and admission.
 The smallest fleet is again one machine for each of the 30 sites, and one for the load.
+
+### Before: 6a77c4d9
+
+The method is that of the first table: 120 servers and 2,280 laptops on 30 virtual machines of 8 cores, 60 ms apart, and one run for each row. The median machine had 3% of its CPU time stolen, and the worst 21%.
+The office load made 50 saves a second for 30 s on 400 files. Of 1,322 saves of up to 1 MiB, none failed. **The limit** is again 72 ms for the median save, and 114 for 1 MiB.
+
+| Phase, ms | 50% | 90% | 99% | Last | Tail: 90% to last |
+| --- | --- | --- | --- | --- | --- |
+| Saved | 85 | 157 | 800 | 1,386 | 1,229 |
+| Then visible | 8 | 14 | 34 | 174 | 160 |
+| Then read | 6 | 15 | 32 | 111 | 96 |
+| **Save-to-read** | **102** | **195** | **818** | **1,397** | **1,202** |
+| Of the 153 shapefile parts | 469 | 809 | 1,161 | 1,397 | |
+| Of the 482 overwrites | 99 | 131 | 192 | 284 | |
+
+| The 30 machines meanwhile | 50% | 90% | Last |
+| --- | --- | --- | --- |
+| Computing, % of 8 cores | 18 | 22 | 24 |
+| Cores of the 4 servers; the 76 laptops | 0.9; 0.2 | 1.0; 0.3 | 1.1; 0.3 |
+| Disk busy, %; written, MB/s | 5; 8.2 | 10; 9.5 | 13; 10.9 |
+| Sent, MB/s (of 125) | 5.8 | 8.2 | 12.1 |
+| One sync, ms | 1.8 | 4.0 | 38 |
+
+The median takes 1.4 times its limit, and the slowest 1% at least 7.2 times. **The last were last because they waited for each other:** 13 of the slowest 14 were small shapefile parts, and the other an append in a crowd of 6.
+They spent 95% of their time before the reply, on idle machines.
+
+| Traffic | Result | Computing, % |
+| --- | --- | --- |
+| New files of 64 KiB | 105 / 210 ms (p50 / p99). About 530 requests for a save and its two reads, above those of the idle fleet. | |
+| 240 laptops create a file below the same 4 missing directories | 2,993 / 3,472 ms; none failed | |
+| 600 laptops append to one file | **262 `outcome_unknown`** after 10 s; the others took 8.7 s at the median | |
+| Office load, and all 2,400 peers watch one directory | **32 of 562 saves failed**, P4 broke, and for most versions some watcher had no event 5 s after the load. A laptop sent 28 requests a second, and 76 laptops used 3.7 cores. | 72 |
+| 500 office saves a second on 400 files | 325 / 11,933 ms; 29 of 6,191 failed, none as `overloaded`, and 1,900 were refused as stale | 56 |
+| 10 other saves a second beside that | p99 of 8.6 and 10.2 s, against 0.17 s afterwards | |
+
+So the work goes to the waits at one log first (shapefiles, directories, appends), and beside that to the cost of a save and of a watcher, and to admission.
