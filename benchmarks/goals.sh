@@ -1,6 +1,6 @@
 #!/bin/bash
 # Measures one binary against the speed goals in docs/performance.md, and prints one line for each. It needs root and jq.
-# Usage: benchmarks/goals.sh [BINARY [STAGE...]]    where a stage is headline, faults, kinds, homes, loaded, events or tree
+# Usage: benchmarks/goals.sh [BINARY [STAGE...]]    where a stage is headline, faults, kinds, crowds, overload, homes, loaded, events or tree
 # SEED seeds the load, and ROWS is a regular expression that selects rows by name.
 # The logs of a run that fails or panics are kept, in a directory that its line names.
 # The load generator is always this tree's release build. The fleets run one at a time, and need 32 cores.
@@ -30,7 +30,7 @@ run_testbed() {
 # Prints the p50 and p99 of save-to-read in ms for the groups that match $2. A null is a failed save or read.
 run_bench() {
     [[ $1 =~ ${ROWS:-.} ]] || return 0
-    run_testbed "$1" bench --json "$1.json" --warmup 3s "${@:3}"
+    run_testbed "$1" bench --json "$1.json" --warmup "${WARMUP:-3s}" "${@:3}"
     [ ! -s "$1.json" ] || jq --raw-output --arg name "$1" --arg pattern "$2" '
         def round_ms: if . then round else . end;
         [.. | objects | select(.save_to_read_ms)] as $groups
@@ -39,6 +39,9 @@ run_bench() {
                 + if $name | startswith("home-") then " save \(.saved_ms.p50 | round_ms)/\(.saved_ms.p99 | round_ms)" else "" end
                 + if .name | startswith("link") then " floor \(.floor_ms.p99 | round_ms)" else "" end]
         + [$groups[] | select(.name == "any size") | "\(.failed_save_count) of \(.saved_ms.count) failed"]
+        + [.headline.failure_ms | to_entries[] | "\(.value.count) \(.key) after \(.value.p99 | round_ms)"]
+        + [.headline.successful_save_ms | select($name | test("^crowd|^overload"))
+            | "\(.count) saved after \(.p50 | round_ms)/\(.p99 | round_ms)/\(.max | round_ms)"]
         + [.slowest_kinds | select(length > 1) | "slowest 1% \(tojson)"]
         + [.watcher_delay_ms | values | "last watcher p99 \(.p99 | round_ms)"]
         + [.resources | to_entries[] | select(.key | test("idle laptop (CPU|RSS)"))
@@ -54,7 +57,7 @@ large_files=("${fleet[@]}" --files 20 --workload creates --duration 12s)
 
 run_headline_stage() {
     run_bench new-files '1 MiB' "${small_files[@]}" --workload creates
-    run_bench office 'up to' "${fleet[@]}" --files 2000 --duration 30s --workload office
+    run_bench office 'up to|crowd|shapefile' "${fleet[@]}" --files 2000 --duration 30s --workload office
 }
 
 run_faults_stage() {
@@ -76,6 +79,27 @@ run_kinds_stage() {
     run_bench 4300KiB-files 'any size' "${large_files[@]}" --size 4300KiB --rate 2
     run_bench hot-file 'any size' --profile fibre --sites 20 --servers 20 --laptops 20 --files 1 --duration 12s \
         --workload hot-append --size 1KiB
+}
+
+# Each row is one crowd. Its saves share 120 laptops.
+run_crowds_stage() {
+    local crowd=(--profile fibre --sites 12 --servers 24 --laptops 120 --files 1 --rate 0.01 --duration 1s)
+    WARMUP=0s run_bench crowd-creates '1 MiB' "${crowd[@]}" --workload crowd-creates --crowd-size 240 --size 4KiB
+    WARMUP=0s run_bench crowd-appends '1 MiB' "${crowd[@]}" --workload crowd-appends --crowd-size 600 --read-percent 10
+}
+
+# 6 servers share one core, and 40 laptops the others.
+run_overload_stage() {
+    cat > confined-binary << EOF
+#!/bin/sh
+case "\$*" in serve*/server-*) cores=0 ;; *) cores=1-$(($(nproc) - 1)) ;; esac
+exec taskset --cpu-list \$cores "$binary" "\$@"
+EOF
+    chmod +x confined-binary
+    for rate in 100 200 400 1000; do
+        binary=$PWD/confined-binary run_bench "overload-$rate" '^$' --profile fibre --sites 3 --servers 6 --laptops 40 \
+            --files 100 --workload creates --size 4KiB --rate "$rate" --read-percent 1 --duration 10s
+    done
 }
 
 # The last two rows differ only in their homes, a third of which are at the two sites that are cut off.
@@ -114,7 +138,7 @@ run_tree_stage() {
 }
 
 stages=("${@:2}")
-[ $# -gt 1 ] || stages=(headline faults kinds homes loaded events tree)
+[ $# -gt 1 ] || stages=(headline faults kinds crowds overload homes loaded events tree)
 for stage in "${stages[@]}"; do
     "run_${stage}_stage"
 done

@@ -18,5 +18,6 @@ packaging/windows/cargo.sh test --quiet --profile quick --locked --package meshd
 shellcheck packaging/build-zip.sh packaging/windows/*.sh tests/laptop/*.sh
 python3 -m venv "$work_directory/linters"
 "$work_directory/linters/bin/pip" install --quiet --disable-pip-version-check mypy==1.18.2 ruff==0.14.0
-"$work_directory/linters/bin/ruff" check --no-cache tests/sync
+"$work_directory/linters/bin/ruff" check --no-cache tests/sync benchmarks/datasets.py
 "$work_directory/linters/bin/mypy" --strict --cache-dir "$work_directory/mypy" tests/sync
+"$work_directory/linters/bin/mypy" --strict --cache-dir "$work_directory/mypy" --follow-imports silent benchmarks/datasets.py
