@@ -65,3 +65,15 @@ The first 2 s of a sudden load, which the warm-up hides, still take up to 1.8 s.
 servers, a laptop forwarded an append whose fast commit was slow. The batcher does not count itself as a replica, so it waited for a
 third until the append's timeout, although the author could have counted all three. An author now forwards, and waits for a batcher,
 only while 4 servers respond. The same load then had no failure in 60 s.
+
+## Crowds
+
+On 2,400 peers, 600 laptops appended to one file at once, and 486 got `outcome_unknown` after 10 s. The limit is 2 round trips, and the goal 25, or 1.5 s.
+
+The figures are the simulator's: 10 servers at 10 sites, 60 ms apart, and 600 laptops that append 100 bytes each. Its peers compute in no time and its links have no rate, so it shows the round trips and
+the requests of the failure, but not the failure itself.
+
+| Version | Saved after, round trips: p50 / p90 / last | Requests | MB |
+| --- | --- | --- | --- |
+| 6a77c4d9 | 24.2 / 34.3 / 36.9 | 92,157 | 67 |
+| Acceptors report contention, 128 appends a slot, and paths are read beside the Prepare | 13.2 / 18.2 / 18.2 | 42,595 | 45 |

@@ -143,7 +143,7 @@ pub struct LiveLease {
     pub remaining: Duration,
 }
 
-/// Why an operation failed. Except after [`Self::OutcomeUnknown`], the call's record is never decided.
+/// Why an operation failed. Except after [`Self::OutcomeUnknown`] and [`Self::Contended`], the call's record is never decided.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ConsensusError {
     /// The claimed lease has expired, was released or was superseded.
@@ -164,6 +164,9 @@ pub enum ConsensusError {
     /// The record has left this peer and may be decided. A retry with the same request ID is safe.
     #[error("the outcome of the write is unknown: retry with the same request ID")]
     OutcomeUnknown,
+    /// A commit that began with [`crate::paxos::QueueWait::UnlessContended`] has ended. Its drafts may still be decided.
+    #[error("too many writers compete for the log")]
+    Contended,
 }
 
 /// Why a commit failed.

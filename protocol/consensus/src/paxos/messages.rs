@@ -85,6 +85,8 @@ pub enum Rejection {
     Forbidden(String),
     #[error(transparent)]
     Storage(#[from] StorageError),
+    #[error("too many writers compete for the log")]
+    Contended,
 }
 
 impl Rejection {
@@ -100,7 +102,7 @@ impl Rejection {
 
     /// Returns whether only a new round can succeed at this acceptor.
     pub fn requires_new_round(&self) -> bool {
-        matches!(self, Self::Preempted { .. } | Self::Outdated)
+        matches!(self, Self::Preempted { .. } | Self::Outdated | Self::Contended)
     }
 
     /// Returns whether retries within one call are useless.
@@ -242,6 +244,8 @@ pub struct Prepare {
     /// Whether the sender gets an exclusive period in spite of `base_version`, because it may have to complete its own
     /// record.
     pub needs_exclusive_period: bool,
+    /// Whether the sender forwards its write to a batcher after [`Rejection::Contended`].
+    pub is_forwardable: bool,
     /// The links of the file's path that the sender has not confirmed. A fast vote needs their attestation.
     pub links: Vec<LinkClaim>,
 }

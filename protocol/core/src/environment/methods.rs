@@ -180,6 +180,7 @@ declare_methods! {
     // drive and node
     1000 FORWARD_APPEND: Writers,
     1001 ENCRYPT_SEGMENT: Writers,
+    1002 GET_APPEND_PROGRESS: Writers,
     1010 REPORT_USAGE: Members,
     1011 GET_USAGE_TOTALS: Members,
     1012 LIST_USAGE_REPORTS: Members,

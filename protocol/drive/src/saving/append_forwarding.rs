@@ -1,7 +1,7 @@
 //! A writer's side of a hot file.
 //!
-//! Writers take turns of two round trips at a log, so one file admits about 8 saves a second at 60 ms. A writer that
-//! finds a queue forwards its append to one agreed peer instead, which commits many in one exclusive period.
+//! Writers take turns of two round trips at a log, so one file admits about 8 saves a second at 60 ms. A writer whose
+//! acceptors report contention forwards its append to one agreed peer instead, which commits many in one exclusive period.
 
 use std::pin::pin;
 use std::time::Duration;
@@ -15,11 +15,15 @@ use meshdrive_core::interface::{DriveError, DriveResult, VersionInfo, WriteMode}
 use meshdrive_core::roster::{LinkClass, Roster};
 use meshdrive_metadata::namespace::{PendingWrite, PredictedHead};
 
-use crate::saving::append_batcher::ForwardedAppend;
+use crate::saving::append_batcher::{AppendRefusal, ForwardedAppend, GetAppendProgress, MAX_FORWARDED_BYTES};
 use crate::saving::{CONTENTION_PERIOD, FileSaver};
 
 /// A writer that has waited this many round trips for its exclusive period is behind several others.
 const MAX_QUEUE_ROUND_TRIPS: u32 = 6;
+/// An append of up to this length may be forwarded from any link.
+const MAX_SHORT_APPEND_BYTES: usize = 256 << 10;
+/// A longer one may be forwarded if the uplink sends it in this time, because it may be sent twice.
+const MAX_LONG_APPEND_TIME: Duration = Duration::from_millis(200);
 /// Longer than a forwarded append normally takes on fibre.
 const SLOW_REPLY_TIME: Duration = Duration::from_millis(600);
 /// On a LAN, processing outweighs the round trip.
@@ -30,7 +34,7 @@ const HOT_DURATION: Duration = Duration::from_secs(1);
 /// otherwise queue at the log, and lets a sparse stream return to direct commits.
 const SINGLE_APPEND_HOT_DURATION: Duration = Duration::from_millis(400);
 
-/// A batcher that has saved none of this peer's appends for this long, or a third of an append's timeout if that is more,
+/// A batcher that has saved no batch ahead of an append for this long, or a third of an append's timeout if that is more,
 /// plus [`MAX_QUEUE_ROUND_TRIPS`], is replaced. It may be paused or cut off from the other servers, although it looks live.
 const MIN_BATCHER_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long this peer then avoids it.
@@ -52,6 +56,15 @@ enum Forwarding {
     Unanswered,
 }
 
+/// When a direct commit is given up in favor of the batcher.
+#[derive(Clone, Copy, Default)]
+struct ExitRule {
+    /// The acceptors report that the log is contended.
+    on_contention: bool,
+    /// It has waited for [`MAX_QUEUE_ROUND_TRIPS`].
+    on_delay: bool,
+}
+
 enum DirectCommit {
     Saved(Box<VersionInfo>),
     /// The append has left the log's queue. A fast proposal of it may take a slot up to this one.
@@ -59,6 +72,24 @@ enum DirectCommit {
 }
 
 impl FileSaver {
+    /// Returns whether an append of `length` bytes takes [`Self::append_unconditionally`].
+    ///
+    /// A long one does so only beside other writers, since that route has no admission and one deadline.
+    pub(super) async fn is_forwardable(&self, write: &PendingWrite<'_>, length: usize) -> bool {
+        if length <= MAX_SHORT_APPEND_BYTES {
+            return true;
+        }
+        let uplink = self.uploader.block_service.get_uplink_state();
+        if length > MAX_FORWARDED_BYTES || uplink.is_busy || uplink.compute_transfer_time(length) > MAX_LONG_APPEND_TIME
+        {
+            return false;
+        }
+        self.environment.run_with_timeout(SLOW_REPLY_TIME, write.predict_head()).await.is_ok_and(|head| {
+            self.is_saved_within(&head, CONTENTION_PERIOD)
+                && head.record.is_some_and(|record| record.writer != self.environment.peer_id)
+        })
+    }
+
     /// Appends `body`, for which the client has named no base, lease or attributes.
     ///
     /// All routes share one deadline. Only this append's own transfers may last beyond it.
@@ -79,12 +110,15 @@ impl FileSaver {
             let head = write.predict_head().await;
             // A batcher declines the first save after a key rotation.
             let key_version = self.get_first_key_version(write.get_file_key());
-            let may_forward = head.file.as_ref().is_none_or(|file| file.entry.manifest.key_version >= key_version);
+            let has_current_key = head.file.as_ref().is_none_or(|file| file.entry.manifest.key_version >= key_version);
             // A batcher checks no quota.
-            let may_forward =
-                may_forward && write.try_reserve_quota(head.compute_growth(head.get_size() + body.len() as u64));
+            let has_quota = write.try_reserve_quota(head.compute_growth(head.get_size() + body.len() as u64));
+            let may_forward = has_current_key && has_quota;
             if !may_forward || !self.is_hot(write.get_file_key(), &head) {
-                match self.append_directly(write, head, &body, may_forward, get_remaining_time()?).await? {
+                // Only this attempt can be refused for contention, so an append that the batcher declines gets its turn.
+                let on_contention = has_quota && self.choose_batcher(write.get_file_key()).is_some();
+                let exit_rule = ExitRule { on_contention, on_delay: may_forward };
+                match self.append_directly(write, head, &body, exit_rule, get_remaining_time()?).await? {
                     DirectCommit::Saved(info) => return Ok(*info),
                     DirectCommit::Abandoned(slot) => open_slot = slot,
                 }
@@ -99,20 +133,24 @@ impl FileSaver {
                 }
                 let is_unleased = is_unleased?;
                 let batcher = self.choose_batcher(write.get_file_key()).filter(|_| is_unleased);
-                let mut leaves_queue = batcher.is_some();
+                let mut exit_rule = ExitRule { on_contention: false, on_delay: batcher.is_some() };
                 if let Some(batcher) = batcher {
-                    let (request, timeout) = (self.seal_append(write, &body)?, get_remaining_time()?);
+                    let timeout = get_remaining_time()?;
+                    let request = self.seal_append(write, &body)?.with_timeout(timeout);
                     open_slot = Slot::MAX;
                     match self.forward_append(write, batcher, &request, timeout).await {
                         Forwarding::Saved(info) => return Ok(*info),
                         Forwarding::Unanswered => continue,
                         Forwarding::Declined => {}
-                        Forwarding::Decided => leaves_queue = false,
+                        Forwarding::Decided => match write.read_result(get_remaining_time()?).await? {
+                            Some(info) => return Ok(info),
+                            None => exit_rule = ExitRule::default(),
+                        },
                     }
                 }
                 if let Ok(head) = self.environment.run_with_timeout(get_remaining_time()?, write.predict_head()).await {
                     known_slot = head.record.as_ref().map_or(0, |record| record.slot);
-                    let commit = self.append_directly(write, head, &body, leaves_queue, get_remaining_time()?);
+                    let commit = self.append_directly(write, head, &body, exit_rule, get_remaining_time()?);
                     if let DirectCommit::Saved(info) = commit.await? {
                         return Ok(*info);
                     }
@@ -128,7 +166,7 @@ impl FileSaver {
         })
     }
 
-    fn seal_append(&self, write: &PendingWrite<'_>, body: &[u8]) -> DriveResult<ForwardedAppend> {
+    pub(super) fn seal_append(&self, write: &PendingWrite<'_>, body: &[u8]) -> DriveResult<ForwardedAppend> {
         let key_version = self.roster.get_roster().key_version;
         let drive_key = self.namespace.get_sealing_key(write.get_file_key().directory, key_version)?;
         let delegation = write.sign_delegation(key_version);
@@ -144,32 +182,36 @@ impl FileSaver {
         .with_departure(write.record_departure()))
     }
 
-    /// Commits the append from this peer. With `leaves_queue`, it gives up if other writers are ahead for too long.
+    /// Commits the append from this peer. It gives up as `exit_rule` says.
     async fn append_directly(
         &self,
         write: &PendingWrite<'_>,
         head: PredictedHead,
         body: &Bytes,
-        leaves_queue: bool,
+        exit_rule: ExitRule,
         timeout: Duration,
     ) -> DriveResult<DirectCommit> {
         let mut chunker = self.uploader.open_body(body.clone().into(), &WriteMode::Append, write.get_timeout()).await?;
         let mut content = self.stage_content(write, head, WriteMode::Append, &mut chunker, true).await?;
         let find_open_slot = content.watch_first_attempt();
-        let mut commit = pin!(self.commit_content(write, &mut content, timeout, QueueWait::WithinTimeout));
-        match self
-            .environment
-            .run_with_timeout(self.estimate_round_trip(write.get_file_key()) * MAX_QUEUE_ROUND_TRIPS, &mut commit)
-            .await
-        {
-            Ok(result) => result.map(Box::new).map(DirectCommit::Saved),
-            // The commit holds no exclusive period. The request ID keeps a fast proposal of it from applying twice.
-            Err(_) if leaves_queue && let Some(slot) = find_open_slot() => {
-                self.mark_congested(write.get_file_key());
-                Ok(DirectCommit::Abandoned(slot))
+        let queue_wait = if exit_rule.on_contention { QueueWait::UnlessContended } else { QueueWait::WithinTimeout };
+        let result = {
+            let mut commit = pin!(self.commit_content(write, &mut content, timeout, queue_wait));
+            let max_delay = self.estimate_round_trip(write.get_file_key()) * MAX_QUEUE_ROUND_TRIPS;
+            match self.environment.run_with_timeout(max_delay, &mut commit).await {
+                Ok(result) => Some(result),
+                Err(_) if exit_rule.on_delay && find_open_slot().is_some() => None,
+                Err(_) => Some(commit.await),
             }
-            Err(_) => commit.await.map(Box::new).map(DirectCommit::Saved),
+        };
+        match result {
+            Some(Err(DriveError::Overloaded(_))) if exit_rule.on_contention => {}
+            Some(result) => return result.map(Box::new).map(DirectCommit::Saved),
+            None => {}
         }
+        // The commit holds no exclusive period. The request ID keeps a proposal of it from applying twice.
+        self.mark_congested(write.get_file_key());
+        Ok(DirectCommit::Abandoned(content.get_proposed_slot()))
     }
 
     /// Waits for as long as `batcher` is live and saves appends. Writers that gave up on a slow batcher would take its
@@ -188,9 +230,14 @@ impl FileSaver {
             true => self.environment.call_while_live(&*self.liveness, batcher, request, timeout).left_future(),
             false => self.environment.call(batcher, request, timeout).right_future(),
         });
+        let mut early_reply = None;
         loop {
-            match self.environment.run_with_timeout(SLOW_REPLY_TIME, &mut reply).await {
-                Ok(Ok(Some((entry, head)))) => {
+            let result = match early_reply.take() {
+                Some(result) => Ok(result),
+                None => self.environment.run_with_timeout(SLOW_REPLY_TIME, &mut reply).await,
+            };
+            match result {
+                Ok(Ok(Ok((entry, head)))) => {
                     self.batchers.lock().entry(batcher).or_default().last_success_time = self.environment.get_time();
                     // Otherwise one direct commit, as the head, would send this peer back to the log's queue too.
                     if head.list_new_entries().len() > 1 {
@@ -206,10 +253,14 @@ impl FileSaver {
                     let info = write.acknowledge_batch(entry, head, batcher).await;
                     return info.map_or(Forwarding::Decided, |info| Forwarding::Saved(Box::new(info)));
                 }
-                Ok(Ok(None)) => return Forwarding::Declined,
+                Ok(Ok(Err(AppendRefusal::Declined))) => return Forwarding::Declined,
+                Ok(Ok(Err(AppendRefusal::QueueFull))) => {
+                    let delay = self.environment.generate_jitter(SLOW_REPLY_TIME);
+                    self.environment.sleep(delay.min(self.environment.get_remaining_time(deadline))).await;
+                    return Forwarding::Unanswered;
+                }
                 Ok(Err(_)) if !is_server => {
-                    let avoidance_end_time = self.environment.get_time() + BATCHER_AVOIDANCE_PERIOD;
-                    self.batchers.lock().entry(batcher).or_default().avoidance_end_time = avoidance_end_time;
+                    self.avoid_batcher(batcher);
                     return Forwarding::Unanswered;
                 }
                 Ok(Err(_)) => {
@@ -226,25 +277,46 @@ impl FileSaver {
                     // The request may not have left a busy uplink.
                     if self.environment.transport.get_uplink_state().is_some_and(|uplink| uplink.is_busy) {
                         wait_start_time = self.environment.get_time();
-                    } else if self.avoid_if_stalled(batcher, write, wait_start_time) {
-                        return Forwarding::Unanswered;
+                    } else if self.is_stalled(batcher, write, wait_start_time) {
+                        let progress_time = self.query_progress(batcher, write, deadline).await;
+                        wait_start_time = wait_start_time.max(progress_time.unwrap_or_default());
+                        if let Some(result) = reply.as_mut().now_or_never() {
+                            early_reply = Some(result);
+                        } else if self.is_stalled(batcher, write, wait_start_time) {
+                            self.avoid_batcher(batcher);
+                            return Forwarding::Unanswered;
+                        }
                     }
                 }
             }
         }
     }
 
-    /// Returns whether `batcher` has saved nothing for too long since `start_time`, and if so avoids it.
-    fn avoid_if_stalled(&self, batcher: PeerId, write: &PendingWrite<'_>, start_time: MonotonicTime) -> bool {
+    /// Returns when `batcher` last made progress with the queue that has `write`. Only it knows of other authors' appends.
+    async fn query_progress(
+        &self,
+        batcher: PeerId,
+        write: &PendingWrite<'_>,
+        deadline: MonotonicTime,
+    ) -> Option<MonotonicTime> {
+        let request = GetAppendProgress { file_key: write.get_file_key(), request_id: write.get_request_id() };
+        let timeout = SLOW_REPLY_TIME + self.estimate_round_trip(request.file_key) * MAX_QUEUE_ROUND_TRIPS;
+        let timeout = timeout.min(self.environment.get_remaining_time(deadline));
+        let idle_duration = self.environment.call(batcher, &request, timeout).await.ok()??;
+        Some(self.environment.get_time().saturating_sub(idle_duration))
+    }
+
+    /// Returns whether `batcher` has saved nothing for this peer for too long since `start_time`.
+    fn is_stalled(&self, batcher: PeerId, write: &PendingWrite<'_>, start_time: MonotonicTime) -> bool {
         let timeout = MIN_BATCHER_TIMEOUT.max(write.get_timeout() / 3)
             + self.estimate_round_trip(write.get_file_key()) * MAX_QUEUE_ROUND_TRIPS;
-        let (now, mut batchers) = (self.environment.get_time(), self.batchers.lock());
-        let history = batchers.entry(batcher).or_default();
-        let is_stalled = now >= start_time.max(history.last_success_time) + timeout;
-        if is_stalled {
-            history.avoidance_end_time = now + BATCHER_AVOIDANCE_PERIOD;
-        }
-        is_stalled
+        let success_time = self.batchers.lock().get(&batcher).map(|history| history.last_success_time);
+        self.environment.get_time() >= start_time.max(success_time.unwrap_or_default()) + timeout
+    }
+
+    fn avoid_batcher(&self, batcher: PeerId) {
+        let avoidance_end_time = self.environment.get_time() + BATCHER_AVOIDANCE_PERIOD;
+        self.batchers.lock().entry(batcher).or_default().avoidance_end_time = avoidance_end_time;
     }
 
     fn is_avoided(&self, batcher: PeerId) -> bool {

@@ -14,7 +14,6 @@ use meshdrive_core::path::DrivePath;
 use meshdrive_core::record::LogId;
 use meshdrive_metadata::namespace::{BaseRule, BodyDigest, ContentBuilder, PendingWrite, PredictedHead, WriteStep};
 
-use crate::saving::append_batcher::MAX_FORWARDED_BYTES;
 use crate::saving::chunker::Chunker;
 use crate::saving::resumption::Resumption;
 use crate::saving::staged_content::{StagedContent, reuses_base};
@@ -90,10 +89,10 @@ impl FileSaver {
         if let Some(source) = restore_source {
             write.check_restore_source(source).await?;
         }
-        if let Some(body) =
-            chunker.peek_whole_body().filter(|body| is_plain_append && body.len() <= MAX_FORWARDED_BYTES)
+        if let Some(body) = chunker.peek_whole_body().filter(|_| is_plain_append)
             && !write.has_proposed_parent()
             && !write.may_repeat_main_part()
+            && Box::pin(self.is_forwardable(&write, body.len())).await
         {
             write.set_body(&mode, BodyDigest::compute(body));
             return Box::pin(self.append_across_moves(write, Bytes::copy_from_slice(body))).await;

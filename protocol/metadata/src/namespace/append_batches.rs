@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use futures::FutureExt;
-use futures::future::{BoxFuture, OptionFuture, Shared, pending, select, try_join};
+use futures::future::{BoxFuture, OptionFuture, Shared, join, join_all, pending, select, try_join};
 use meshdrive_consensus::paxos::{
     BuildContext, CommitError, CommitRequest, Committed, Draft, LeaseClaim, QueueWait, Step,
 };
@@ -66,8 +66,8 @@ impl Namespace {
 
     /// Commits the appends of `origins` to an existing file.
     ///
-    /// The authors of the appends that the result lacks, or of all after an error, commit them themselves.
-    /// That covers every special case: refusals, creations and the first save after a key rotation.
+    /// The result lacks each append that has a stale path, departure or delegation, so that it fails no other. An error
+    /// concerns the file: a lease, a creation, or the first save after a key rotation. Authors commit those themselves.
     pub async fn commit_append_batch(
         &self,
         file_key: FileKey,
@@ -83,16 +83,29 @@ impl Namespace {
             timeout,
         };
         let prediction = self.build_on_local_head(file_key, origins.len(), contents).boxed().shared();
-        let background = prediction.clone().then(|_| pending());
-        let prediction = Some(prediction);
+        let path_check = self.check_batch_links(file_key, origins, timeout).boxed().shared();
+        let background = join(prediction.clone(), path_check.clone()).then(|_| pending());
+        let (prediction, path_check, decided) = (Some(prediction), Some(path_check), Vec::new());
         let mut builder =
-            BatchBuilder { namespace: self, file_key, origins, contents, timeout, prediction, decided: Vec::new() };
+            BatchBuilder { namespace: self, file_key, origins, contents, timeout, prediction, path_check, decided };
         let committed = select(pin!(builder.commit_batch(request)), background).await.factor_first().0;
         let committed = committed.map_err(|error| self.convert_commit_error(error))?;
         // An author may be among the 3 other peers that synced the record. This peer's copy then takes its place.
         self.environment.database.sync().await?;
         builder.decided.extend(committed.record.list_new_entries().into_iter().cloned());
         Ok(SavedAppends { head: committed.head, entries: builder.decided })
+    }
+
+    /// Reads each link of `origins` at its quorum.
+    async fn check_batch_links(&self, file_key: FileKey, origins: &[AppendOrigin], timeout: Duration) -> PathCheck {
+        let head_slot = self.heads.get_slot(LogId::File(file_key));
+        let links = BTreeSet::from_iter(origins.iter().flat_map(|origin| origin.links.iter().cloned()));
+        let check_link = async |link: PathLink| {
+            let is_current = self.are_links_current(std::slice::from_ref(&link), timeout).await;
+            (is_current == Ok(true)).then_some(link)
+        };
+        let current_links = join_all(links.into_iter().map(check_link)).await.into_iter().flatten().collect();
+        PathCheck { head_slot, current_links }
     }
 
     /// Builds all `append_count` contents on this peer's head, so that their receipts arrive with the promises.
@@ -121,6 +134,13 @@ struct PredictedBatch {
     expiry_time: MonotonicTime,
 }
 
+/// The links of a batch that were current after `head_slot` of its log was decided.
+#[derive(Clone)]
+struct PathCheck {
+    head_slot: Slot,
+    current_links: BTreeSet<PathLink>,
+}
+
 struct BatchBuilder<'a> {
     namespace: &'a Namespace,
     file_key: FileKey,
@@ -129,6 +149,8 @@ struct BatchBuilder<'a> {
     timeout: Duration,
     /// Only the first attempt may use it, because a later one must not seal the same keys again.
     prediction: Option<Shared<BoxFuture<'a, Option<PredictedBatch>>>>,
+    /// It runs beside the Prepare, and serves the first attempt if that finds no later head.
+    path_check: Option<Shared<BoxFuture<'a, PathCheck>>>,
     /// The appends that the log has already.
     decided: Vec<Entry>,
 }
@@ -151,9 +173,7 @@ impl BatchBuilder<'_> {
     }
 
     async fn commit_batch(&mut self, request: CommitRequest) -> Result<Committed, CommitError<DriveError>> {
-        let commit = self.namespace.consensus.proposer.begin_commit(request, QueueWait::WhileProgressing).await?;
-        let departure = self.origins.iter().map(|origin| origin.departure).min().unwrap_or_default();
-        let mut commit = commit.with_departure(Arc::new(departure.into()));
+        let mut commit = self.namespace.consensus.proposer.begin_commit(request, QueueWait::WhileProgressing).await?;
         loop {
             match commit.prepare().await? {
                 Step::Build(context) => commit.propose(self.build_draft(&context).await).await?,
@@ -162,24 +182,33 @@ impl BatchBuilder<'_> {
         }
     }
 
+    /// A retry reports success only once 3 peers have synced a head that includes it.
+    fn build_empty_draft(&self) -> DriveResult<Draft> {
+        match self.decided.is_empty() {
+            true => Err(DriveError::Forbidden("each append has a stale path, departure or delegation".to_owned())),
+            false => Ok(Draft::Noop),
+        }
+    }
+
     async fn build_draft(&mut self, context: &BuildContext) -> DriveResult<Draft> {
         let mut state = self.namespace.open_log_state(self.file_key, "", context)?;
         // An append includes the content of its base.
         state.is_readable = true;
         let is_batchable = |&index: &usize| {
-            let AppendOrigin { author, request_id, delegation, .. } = self.origins[index];
+            let AppendOrigin { author, request_id, delegation, departure, .. } = self.origins[index];
             let (roster, verifier) = (&context.roster, &self.namespace.environment.signer);
             let digest = compute_delegation_digest(roster.drive_id, self.file_key, request_id, roster.key_version);
-            roster.may_write(author, self.file_key.directory)
+            // An earlier record with the request ID may be collected once the horizon has passed its departure.
+            departure >= roster.get_log_checkpoints(LogId::File(self.file_key)).get_horizon()
+                && roster.may_write(author, self.file_key.directory)
                 && roster.get_peer(author).is_some_and(|peer| verifier.verify(&peer.public_key, &digest, &delegation))
                 && context.decided_batched.iter().all(|entry| entry.request_id != request_id)
                 && self.origins[..index].iter().all(|earlier| earlier.request_id != request_id)
         };
-        let indexes: Vec<usize> = (0..self.origins.len()).filter(is_batchable).collect();
+        let mut indexes: Vec<usize> = (0..self.origins.len()).filter(is_batchable).collect();
         self.decided.clone_from(&context.decided_batched);
         if indexes.is_empty() {
-            // A retry reports success only once 3 peers have synced a head that includes it.
-            return Ok(Draft::Noop);
+            return self.build_empty_draft();
         }
         let base = state
             .get_existing()
@@ -188,13 +217,22 @@ impl BatchBuilder<'_> {
             return Err(DriveError::Unavailable("the file is missing or sealed under an older key".to_owned()));
         };
         let (mut entries, mut receipts) = (Vec::new(), Vec::new());
-        let links = BTreeSet::from_iter(indexes.iter().flat_map(|&index| self.origins[index].links.clone()));
-        let (namespace, links, timeout) = (self.namespace, Vec::from_iter(links), self.timeout);
+        let Self { namespace, file_key, origins, timeout, .. } = *self;
+        let (head_slot, early_check) = (state.head_slot, self.path_check.take());
         // The head may follow a barrier, like that of any other write with an idempotency key.
-        let path_check = namespace.are_links_current(&links, timeout);
-        let (contents, is_current) = try_join(self.build_contents(base, state.head_slot, &indexes), path_check).await?;
-        if !is_current {
-            return Err(DriveError::Unavailable("a directory above the file was moved".to_owned()));
+        let path_check = async {
+            Ok(match OptionFuture::from(early_check).await.filter(|check| check.head_slot >= head_slot) {
+                Some(check) => check,
+                None => namespace.check_batch_links(file_key, origins, timeout).await,
+            })
+        };
+        let (mut contents, paths) = try_join(self.build_contents(base, head_slot, &indexes), path_check).await?;
+        indexes.retain(|&index| origins[index].links.iter().all(|link| paths.current_links.contains(link)));
+        if indexes.is_empty() {
+            return self.build_empty_draft();
+        }
+        if indexes.len() < contents.len() {
+            contents = self.build_contents(base, head_slot, &indexes).await?;
         }
         for (content, &index) in contents.into_iter().zip(&indexes) {
             let kept_bytes = content.size.saturating_sub(self.origins[index].body.length);
@@ -250,7 +288,13 @@ impl PendingWrite<'_> {
             .fill_slot(log, slot, self.get_timeout())
             .await
             .or(Err(DriveError::OutcomeUnknown))?;
-        let Probe::Decided(committed) = self.probe_log().await? else { return Ok(None) };
+        self.read_result(self.get_timeout()).await
+    }
+
+    /// Returns the result of this write if a quorum shows it within `timeout`. It takes no ballot, so it delays no writer.
+    pub async fn read_result(&self, timeout: Duration) -> DriveResult<Option<VersionInfo>> {
+        let probe = self.namespace.environment.run_with_timeout(timeout, self.probe_log()).await;
+        let Probe::Decided(committed) = probe.or(Err(DriveError::OutcomeUnknown))?? else { return Ok(None) };
         self.path_status.claims.record_decision();
         self.acknowledge_commit(&committed).await.map(Some)
     }

@@ -40,6 +40,8 @@ impl Namespace {
                 DriveError::NoSpace("nothing was saved: no space left on the servers' disks".to_owned())
             }
             ConsensusError::OutcomeUnknown => DriveError::OutcomeUnknown,
+            // The caller has asked for this error, and forwards the write.
+            ConsensusError::Contended => DriveError::Overloaded(error.to_string()),
         }
     }
 

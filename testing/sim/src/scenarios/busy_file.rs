@@ -28,8 +28,12 @@ struct BusyFile {
 
 impl BusyFile {
     fn start(seed: u64) -> Self {
+        Self::start_with_laptops(seed, LAPTOP_COUNT)
+    }
+
+    fn start_with_laptops(seed: u64, laptop_count: u32) -> Self {
         let topology = Topology {
-            laptop_count: LAPTOP_COUNT,
+            laptop_count,
             site_count: SITE_COUNT,
             chunk_size: 1 << 20,
             cache_sizes: &CACHE_SIZES[1..],
@@ -93,6 +97,36 @@ impl BusyFile {
         assert_eq!(self.cluster.checker.take_results().0, None);
     }
 
+    /// Appends a line of each laptop to `path` at once. Returns the round trips until the last one is saved.
+    fn append_from_all_laptops(&self, path: &str) -> f64 {
+        let (path, start_time) = (parse_path(path), self.simulation.get_time());
+        let laptops = SITE_COUNT..SITE_COUNT + self.cluster.plan.topology.laptop_count;
+        let format_line = |laptop: u32| format!("<{laptop}>");
+        self.simulation.block_on(join_all(laptops.clone().map(async |laptop| {
+            let (writer, body) = (self.cluster.get_services(PeerId(laptop)).unwrap(), Bytes::from(format_line(laptop)));
+            writer.write_file(&path, WriteMode::Append, body.into(), WriteOptions::default()).await.unwrap()
+        })));
+        let duration = self.simulation.get_time() - start_time;
+        let content = self.simulation.block_on(async {
+            let options = ReadOptions { consistency: Consistency::Latest, ..Default::default() };
+            let file =
+                self.cluster.get_services(self.choose_laptop()).unwrap().open_file(&path, options).await.unwrap();
+            file.read_range(0..u64::MAX, DEFAULT_TIMEOUT).await.unwrap().map(Result::unwrap).collect::<Vec<_>>().await
+        });
+        let text = String::from_utf8_lossy(&content.concat()).into_owned();
+        laptops.for_each(|laptop| assert_eq!(text.matches(&format_line(laptop)).count(), 1, "laptop {laptop}"));
+        assert_eq!(self.cluster.checker.take_results().0, None);
+        duration.div_duration_f64(ROUND_TRIP)
+    }
+
+    /// Puts each laptop `latency` away from each server.
+    fn set_laptop_latency(&self, latency: Duration) {
+        for laptop in SITE_COUNT..SITE_COUNT + self.cluster.plan.topology.laptop_count {
+            (0..SITE_COUNT).for_each(|server| self.simulation.set_latency(PeerId(laptop), PeerId(server), latency));
+        }
+        self.simulation.run_for(DEFAULT_TIMEOUT * 3);
+    }
+
     /// Crashes 2 of the file's acceptors, and delays each message by up to `jitter`.
     fn inject_faults(&self, jitter: Duration) {
         let (roster, file_key) = (self.cluster.find_newest_roster(), self.newest.lock().as_ref().unwrap().file_id.0);
@@ -101,6 +135,49 @@ impl BusyFile {
         self.simulation.run_for(DEFAULT_TIMEOUT);
         self.simulation.set_network_faults(NetworkFaults { jitter, ..NetworkFaults::default() });
     }
+}
+
+#[test]
+fn simultaneous_appends_of_600_laptops_are_saved_in_25_round_trips() {
+    let round_trips = BusyFile::start_with_laptops(1, 600).append_from_all_laptops(PATH);
+    assert!(round_trips < 25.0, "the last append takes {round_trips} round trips");
+}
+
+#[test]
+fn simultaneous_appends_to_a_missing_file_are_batched_after_its_creation() {
+    let round_trips = BusyFile::start_with_laptops(1, 200).append_from_all_laptops("jobs/new");
+    assert!(round_trips < 25.0, "the last append takes {round_trips} round trips");
+}
+
+#[test]
+fn simultaneous_appends_are_saved_once_if_their_batcher_crashes() {
+    // The batcher crashes before its first Prepare, and in each phase of its first two batches.
+    for half_round_trips in [0, 1, 3, 4, 5, 7, 9] {
+        let file = BusyFile::start_with_laptops(1, 150);
+        let (sender, batcher) = oneshot::channel();
+        let mut sender = Some(sender);
+        file.simulation.set_message_filter(move |message| {
+            if let Some(sender) = sender.take_if(|_| message.method == Method::FORWARD_APPEND) {
+                _ = sender.send(message.destination);
+            }
+            Verdict::Deliver
+        });
+        let cluster = file.cluster.clone();
+        let _crash = file.cluster.world.spawn_on(PeerId(SITE_COUNT), async move {
+            let batcher = batcher.await.unwrap();
+            cluster.world.sleep(ROUND_TRIP / 2 * half_round_trips).await;
+            cluster.stop_peer(batcher, World::crash_peer);
+        });
+        file.append_from_all_laptops(PATH);
+        assert_eq!((0..SITE_COUNT).filter_map(|server| file.cluster.get_services(PeerId(server))).count(), 9);
+    }
+}
+
+#[test]
+fn simultaneous_appends_over_geostationary_links_are_saved_within_their_timeout() {
+    let file = BusyFile::start(1);
+    file.set_laptop_latency(Duration::from_millis(350));
+    file.append_from_all_laptops(PATH);
 }
 
 #[test]
@@ -115,9 +192,7 @@ fn busiest_file_takes_its_peak_load_with_two_acceptors_down() {
     file.check_peak_load(30);
 }
 
-/// A known issue. See journal/busiest-file.md.
 #[test]
-#[should_panic(expected = "called `Result::unwrap()` on an `Err` value")]
 fn busiest_file_takes_its_peak_load_with_two_acceptors_down_and_slow_machines() {
     let file = BusyFile::start(1);
     file.inject_faults(ROUND_TRIP * 3);

@@ -28,6 +28,7 @@ impl Acceptor {
             "a fast record must be its sender's, for the target slot of a file log"
         );
         self.adopt_heads(&heads, sender).await?;
+        self.check_contention(sender, &request)?;
         let mut vote = Vote { ballot: Ballot::get_fast(generation), proposal };
         let Some((record_hash, vote_incarnations)) = self.cast_fast_vote(sender, &request, &mut vote).await? else {
             return self.handle_prepare(sender, request).await;

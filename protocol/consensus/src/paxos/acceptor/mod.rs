@@ -3,6 +3,7 @@
 mod accept;
 mod attestation;
 mod closed_slots;
+mod contention;
 mod cutover;
 mod epochs;
 mod fast;
@@ -34,6 +35,7 @@ use parking_lot::{Mutex, MutexGuard};
 
 use self::attestation::{LinkSyncs, ReadyCount};
 use self::closed_slots::ClosedSlots;
+use self::contention::Contention;
 pub use self::generations::GenerationState;
 use self::generations::Generations;
 use self::leases::LeaseTimers;
@@ -90,6 +92,7 @@ pub struct ShardState {
     pub generations: Generations,
     pub promises: Promises,
     pub closed_slots: ClosedSlots,
+    pub contention: Contention,
     pub votes: Votes,
 }
 
@@ -126,6 +129,7 @@ impl Acceptor {
                 generations: Generations::new(shard, may_be_first_start),
                 promises: Promises::new(counters[usize::from(shard == ShardId::ROSTER)]),
                 closed_slots: ClosedSlots::default(),
+                contention: Contention::default(),
                 votes: votes.lock().remove(&shard).unwrap_or_default(),
             });
             let (generation_changes, head_changes, is_learning) = Default::default();

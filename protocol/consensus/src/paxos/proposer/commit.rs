@@ -75,6 +75,8 @@ impl Proposer {
             fast_attempt_count,
             is_parent_intent: false,
             is_slot_fixed: false,
+            is_forwardable: queue_wait == QueueWait::UnlessContended,
+            is_contended: false,
             links: Vec::new(),
             attested_slot: None,
             departure: Departure::default(),
@@ -127,6 +129,10 @@ pub struct Commit<'a> {
     fast_attempt_count: u32,
     is_parent_intent: bool,
     is_slot_fixed: bool,
+    /// Whether the commit ends after [`Rejection::Contended`].
+    is_forwardable: bool,
+    /// Whether the last attempt has had that rejection.
+    is_contended: bool,
     links: Vec<LinkClaim>,
     /// See [`Self::get_attested_slot`].
     attested_slot: Option<Slot>,
@@ -304,7 +310,9 @@ impl<'a> Commit<'a> {
 
     /// Returns an error if the commit ends without a record.
     async fn handle_failure(&mut self, failure: Failure) -> Result<(), ConsensusError> {
+        self.is_contended = matches!(failure, Failure::Rejected(Rejection::Contended));
         let error = match failure {
+            _ if self.is_contended && self.is_forwardable => return Err(ConsensusError::Contended),
             Failure::Refused(error) => error,
             Failure::Rejected(rejection) => match self.retry.wait_after(rejection).await {
                 Ok(()) => return Ok(()),
@@ -468,7 +476,12 @@ impl<'a> Commit<'a> {
 
     fn build_purpose(&self) -> Purpose {
         let (CommitRequest { log, claim, .. }, request_ids) = (&self.request, self.request.list_request_ids());
-        Purpose { request_ids, links: self.links.clone(), ..Purpose::new(*log, *claim) }
+        Purpose {
+            request_ids,
+            is_forwardable: self.is_forwardable,
+            links: self.links.clone(),
+            ..Purpose::new(*log, *claim)
+        }
     }
 
     /// Some acceptors saw a live lease. That refuses the commit only if their answers show the log's current state.

@@ -60,6 +60,7 @@ impl Proposer {
             target_slot: None,
             base_version: None,
             needs_exclusive_period: false,
+            is_forwardable: false,
             fast_proposal: None,
             links: Vec::new(),
         };

@@ -23,6 +23,8 @@ pub enum QueueWait {
     WhileProgressing,
     /// For three quarters of the timeout, of which the commit then has only the rest.
     WithinTimeout,
+    /// The same. The commit also ends with [`crate::paxos::ConsensusError::Contended`] if the acceptors say so.
+    UnlessContended,
 }
 
 #[derive(Default)]
@@ -91,7 +93,7 @@ impl<'a> LogLock<'a> {
         // It leaves the last commit of a long queue time to finish.
         let commit_margin = timeout / 4;
         let get_remaining_time = |margin: Duration| {
-            if queue_wait == QueueWait::WithinTimeout {
+            if queue_wait != QueueWait::WhileProgressing {
                 return environment.get_remaining_time(start_time + timeout - commit_margin + margin);
             }
             if self.queue.is_building.load(Ordering::Relaxed) {

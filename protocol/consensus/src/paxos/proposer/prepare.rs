@@ -123,6 +123,8 @@ pub struct Purpose {
     pub base_version: Option<Version>,
     /// See [`Prepare::needs_exclusive_period`].
     pub needs_exclusive_period: bool,
+    /// See [`Prepare::is_forwardable`].
+    pub is_forwardable: bool,
     /// The record to propose at the fast ballot in the same request, and its predecessor.
     pub fast_proposal: Option<(Arc<Proposal>, Option<Arc<CertifiedRecord>>)>,
     /// See [`Prepare::links`].
@@ -133,7 +135,18 @@ impl Purpose {
     /// Returns the purpose of a ballot that looks up no request, and has no target, base or links.
     pub fn new(log: LogId, claim: LeaseClaim) -> Self {
         let (request_ids, target_slot, base_version, fast_proposal, links) = Default::default();
-        Self { log, claim, request_ids, target_slot, base_version, needs_exclusive_period: false, fast_proposal, links }
+        let (needs_exclusive_period, is_forwardable) = (false, false);
+        Self {
+            log,
+            claim,
+            request_ids,
+            target_slot,
+            base_version,
+            needs_exclusive_period,
+            is_forwardable,
+            fast_proposal,
+            links,
+        }
     }
 }
 
@@ -168,6 +181,7 @@ impl Proposer {
             target_slot,
             base_version,
             needs_exclusive_period,
+            is_forwardable: purpose.is_forwardable,
             links: purpose.links.clone(),
         };
         let ballot_guard = BallotGuard { environment: &self.environment, group, log, ballot, is_certified: false };

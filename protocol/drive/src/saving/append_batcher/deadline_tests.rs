@@ -32,7 +32,7 @@ fn append_that_is_declined_late_ends_at_its_deadline() -> anyhow::Result<()> {
             environment.serve(&environments, async |environments: Arc<Vec<_>>, _, _: ForwardedAppend| {
                 ignore_requests::<Envelope<ReadLog>>(&environments);
                 environments[0].sleep(TIMEOUT * 3 / 4).await;
-                None
+                Err(AppendRefusal::Declined)
             });
         }
         let start_time = simulation.get_time();

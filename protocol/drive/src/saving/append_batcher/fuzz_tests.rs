@@ -78,7 +78,7 @@ fn mutated_appends_cause_no_panic_and_apply_at_most_once() -> anyhow::Result<()>
         let replies = author.environment.run_with_timeout(TIMEOUT, join_all(calls)).await?;
         let mut versions = HashMap::new();
         for reply in replies.into_iter().flatten() {
-            if let Some((entry, _)) = decode::<<ForwardedAppend as Request>::Reply>(&reply)? {
+            if let Ok((entry, _)) = decode::<<ForwardedAppend as Request>::Reply>(&reply)? {
                 assert_eq!(*versions.entry(entry.request_id).or_insert(entry.version), entry.version);
             }
         }
