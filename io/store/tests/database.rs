@@ -100,6 +100,38 @@ fn synced_write_survives_an_exit_without_close() {
     assert_eq!(open_database(&path).get_value(TABLE, b"key"), Some(1));
 }
 
+/// Whether the writer commits or skips its commit for a sync of the redo log, every batch leaves the memory.
+#[test]
+fn unsynced_write_of_a_busy_database_survives_an_exit_once_it_is_in_a_log() {
+    const MARKER: &str = "unsynced marker";
+    if let Some(path) = std::env::var_os(CHILD_VARIABLE) {
+        let (path, database) = (Path::new(&path), SqliteDatabase::open(path.as_ref(), 16 << 20).unwrap());
+        let database: Arc<dyn Database> = database;
+        database.put_value(TABLE, "counter", &0);
+        block_on(database.sync()).unwrap();
+        let write_until_logged = |marker: &str| {
+            database.put_value(TABLE, marker, &1);
+            let has_marker = |suffix| {
+                let bytes = std::fs::read(format!("{}{suffix}", path.display())).unwrap();
+                bytes.windows(marker.len()).any(|window| window == marker.as_bytes())
+            };
+            while !["-redo0", "-redo1", "-wal"].into_iter().any(has_marker) {
+                database.put_value(TABLE, "counter", &1);
+                std::thread::sleep(std::time::Duration::from_millis(5));
+            }
+        };
+        write_until_logged(MARKER);
+        // The write that has the first marker is complete once a later one has begun.
+        write_until_logged("later marker");
+        std::process::exit(9);
+    }
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("database");
+    let output = run_child("unsynced_write_of_a_busy_database_survives_an_exit_once_it_is_in_a_log", &path);
+    assert_eq!(output.status.code(), Some(9));
+    assert_eq!(open_database(&path).get_value(TABLE, MARKER.as_bytes()), Some(1));
+}
+
 #[test]
 fn changed_value_stops_the_process_and_marks_the_database() {
     if let Some(path) = std::env::var_os(CHILD_VARIABLE) {

@@ -65,6 +65,8 @@ struct State {
     /// The encodings of the newest batches, which are neither in the redo log nor in SQLite.
     unlogged_batches: VecDeque<Bytes>,
     unlogged_bytes: usize,
+    /// The length of the batches since the last commit began, which the redo log may have to hold.
+    uncommitted_bytes: usize,
     commit_count: u64,
     batch_count: u64,
     /// The batches that the last sync covered.
@@ -93,6 +95,7 @@ impl State {
             empty_prefixes: EmptyPrefixes::default(),
             unlogged_batches: VecDeque::new(),
             unlogged_bytes: 0,
+            uncommitted_bytes: 0,
             commit_count: 0,
             batch_count,
             synced_batch_count: batch_count,
@@ -320,6 +323,7 @@ impl Database for SqliteDatabase {
         let was_idle = state.pending.rows.is_empty();
         state.batch_count += 1;
         state.unlogged_bytes += encoded_batch.len();
+        state.uncommitted_bytes += encoded_batch.len();
         state.unlogged_batches.push_back(encoded_batch);
         for (key, value) in batch {
             state.row_cache.update(&key[..], &value, count_row_bytes(&key, &value));

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::channel::oneshot;
 use parking_lot::MutexGuard;
 
 use super::connection::Connection;
@@ -12,6 +13,11 @@ use crate::OpenError;
 
 /// How long changes stay in the overlay. Waiting merges repeated writes of a key or a page.
 const COMMIT_DELAY: Duration = Duration::from_secs(1);
+/// A busy database skips up to this many commits in a row, and syncs the redo log instead. That takes only the bytes of
+/// the rows, where a commit writes a page of the table and of both indexes for each.
+const MAX_SKIPPED_COMMITS: usize = 14;
+/// A database is busy if it gets this many batches in one [`COMMIT_DELAY`].
+const MIN_BUSY_BATCH_COUNT: u64 = 16;
 /// The growth of the write-ahead log, in pages, that starts a checkpoint. It is SQLite's default.
 const CHECKPOINT_FRAME_COUNT: u64 = 1000;
 
@@ -27,6 +33,7 @@ impl Writer {
         loop {
             let mut state = self.wait_until_commit_is_due();
             state.committing = Arc::new(std::mem::take(&mut state.pending));
+            state.uncommitted_bytes = 0;
             let (changes, batch_count) = (state.committing.clone(), state.batch_count);
             let (is_requested, is_closing) = (state.is_commit_requested, state.is_closing);
             // A sync frees the redo log for reuse. A peer that only caches metadata never needs one.
@@ -51,13 +58,25 @@ impl Writer {
     }
 
     fn wait_until_commit_is_due(&self) -> MutexGuard<'_, State> {
-        let Shared { state, work_added, commit_bytes, .. } = &*self.shared;
+        let Shared { state, work_added, sync_requested, commit_bytes, .. } = &*self.shared;
         let mut state = state.lock();
         let is_urgent = |state: &State| state.is_closing || state.is_commit_requested;
         work_added.wait_while(&mut state, |state| !is_urgent(state) && state.pending.rows.is_empty());
         let may_wait =
             |state: &mut State| !is_urgent(state) && (state.is_disk_full || state.pending.memory_bytes < *commit_bytes);
-        work_added.wait_while_for(&mut state, may_wait, COMMIT_DELAY);
+        for skipped_count in 0..=MAX_SKIPPED_COMMITS {
+            let earlier_count = state.batch_count;
+            work_added.wait_while_for(&mut state, may_wait, COMMIT_DELAY);
+            let is_busy = state.batch_count - earlier_count >= MIN_BUSY_BATCH_COUNT;
+            // A peer whose callers request no sync gets none here either.
+            let is_syncing = state.accepts_syncs && state.synced_batch_count > state.durable_batch_count;
+            let has_room = !state.is_disk_full && state.uncommitted_bytes < *commit_bytes;
+            if !(is_busy && is_syncing && has_room && may_wait(&mut state)) || skipped_count == MAX_SKIPPED_COMMITS {
+                break;
+            }
+            state.sync_senders.push(oneshot::channel().0);
+            sync_requested.notify_one();
+        }
         state
     }
 
