@@ -23,6 +23,7 @@ mod leases;
 mod listings;
 mod lost_content;
 mod medium_files;
+mod message_counts;
 mod moved_directories;
 mod namespace;
 mod orphans;

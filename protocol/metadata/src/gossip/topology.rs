@@ -7,6 +7,9 @@ use std::sync::Arc;
 use meshdrive_core::ids::{PeerId, compute_rendezvous_weight};
 use meshdrive_core::topology::Topology;
 
+/// Up to this many servers, messages that only shorten a failure's delay cost little, and each record has them all.
+const MAX_SMALL_FLEET_SERVERS: usize = 32;
+
 pub(crate) struct ServerOrder {
     pub topology: Arc<Topology>,
     pub is_home_well_connected: bool,
@@ -47,6 +50,11 @@ impl ServerOrder {
             monitor_ranking,
             topology,
         }
+    }
+
+    /// Returns whether the drive has so many servers that each should get a record only once.
+    pub fn is_large_fleet(&self) -> bool {
+        self.monitor_ranking.len() > MAX_SMALL_FLEET_SERVERS
     }
 
     /// Returns every other server, nearest first.

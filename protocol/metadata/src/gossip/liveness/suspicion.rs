@@ -30,6 +30,8 @@ const REPLY_TIME_FACTOR: u32 = 3;
 const WAKE_UP_INTERVAL: Duration = Duration::from_secs(3);
 /// Covers 2 failures and 2 false reports at once.
 const WAKE_UP_BURST_SECONDS: u64 = 4 * WAKE_UP_INTERVAL.as_secs();
+/// More suspects than this indicate load, not failures, and each further report would add a message for every server.
+const MAX_REPORTED_SUSPECTS: usize = 8;
 
 #[derive(Default)]
 struct State {
@@ -120,7 +122,11 @@ impl ServerLiveness {
     }
 
     fn report_suspect(&self, server: PeerId) {
-        if self.is_live(server) && !self.suspicions.is_suspect(server, self.environment.get_time()) {
+        let now = self.environment.get_time();
+        if self.is_live(server)
+            && !self.suspicions.is_suspect(server, now)
+            && self.suspicions.list_suspects(now).len() < MAX_REPORTED_SUSPECTS
+        {
             tracing::debug!(%server, "reporting a server of this site that does not reply");
             self.handle_report(self.environment.peer_id, ReportSuspect(server));
             self.environment.notify(self.get_topology().iterate_other_servers(), &ReportSuspect(server));

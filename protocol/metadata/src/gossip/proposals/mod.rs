@@ -11,6 +11,7 @@ mod table;
 use std::sync::Arc;
 use std::time::Duration;
 
+use hashlink::LruCache;
 use meshdrive_consensus::heads::HeadChange;
 use meshdrive_consensus::paxos::ProposedWrite;
 use meshdrive_core::certificate::{CertifiedRecord, SignedVote};
@@ -38,6 +39,11 @@ const MAX_LOAD: Duration = Duration::from_millis(500);
 const MIN_ROUND_TRIP: Duration = Duration::from_millis(10);
 /// How long an assembler holds an [`AwaitProposal`].
 const HOLD_TIME: Duration = Duration::from_millis(500);
+/// In a large fleet, a proposal leaves its site only this soon after the file's last head. Other files rarely have a
+/// waiting appender, and that gets the record half a round trip later, with the first vote.
+const BUSY_FILE_PERIOD: Duration = Duration::from_secs(10);
+/// The heads of that period at the highest rate that has direct votes.
+const MAX_BUSY_FILES: usize = (BUSY_FILE_PERIOD.as_millis() / LOAD_PER_HEAD.as_millis()) as usize;
 
 #[derive(Serialize, Deserialize)]
 enum Stage {
@@ -87,12 +93,15 @@ pub(crate) struct ProposalExchange {
     signals: FileSignals,
     /// When the load of the recent heads will have drained.
     idle_time: Mutex<MonotonicTime>,
+    /// On a server, when the most recently changed files got their heads.
+    change_times: Option<Mutex<LruCache<FileKey, MonotonicTime>>>,
 }
 
 impl ProposalExchange {
     pub fn start(context: &Arc<Context>, is_server: bool) -> Arc<Self> {
         let (table, idle_time) = Default::default();
-        let exchange = Arc::new(Self { context: context.clone(), table, signals: FileSignals::new(), idle_time });
+        let (signals, change_times) = (FileSignals::new(), is_server.then(|| LruCache::new(MAX_BUSY_FILES).into()));
+        let exchange = Arc::new(Self { context: context.clone(), table, signals, idle_time, change_times });
         let weak_exchange = Arc::downgrade(&exchange);
         context.heads.add_change_observer(Box::new(move |change| {
             if let Some(exchange) = weak_exchange.upgrade() {
@@ -140,6 +149,13 @@ impl ProposalExchange {
         self.context.roster.get_roster().get_directory_scope(file_key.directory) != Scope::HashShards
     }
 
+    /// Returns whether the other sites should get a proposal for `file_key` before its votes.
+    fn is_proposal_shared(&self, file_key: FileKey) -> bool {
+        let change_time = self.change_times.as_ref().and_then(|times| times.lock().peek(&file_key).copied());
+        !self.context.liveness.get_topology().is_large_fleet()
+            || change_time.is_some_and(|time| self.context.environment.get_time() < time + BUSY_FILE_PERIOD)
+    }
+
     fn find_home_assembler(&self, servers: &SiteServers) -> Option<PeerId> {
         let topology = self.context.liveness.get_topology();
         let is_at_home =
@@ -167,13 +183,13 @@ impl ProposalExchange {
         (!ballot.is_fast() || record.key_version >= roster.key_version).then_some(())?;
         let acceptor_set = roster.get_acceptor_set(roster.get_log_shard(record.log), ballot.generation)?;
         let vote = match stage {
-            Stage::Submitted => {
+            Stage::Submitted if self.is_proposal_shared(file_key) => {
                 let assemblers = self.choose_servers(file_key)?.assemblers;
                 let update = ProposalUpdate { record: record.clone(), ballot, stage: Stage::Proposed };
                 environment.notify(assemblers.into_iter().filter(|&server| server != environment.peer_id), &update);
                 None
             }
-            Stage::Proposed => None,
+            Stage::Submitted | Stage::Proposed => None,
             Stage::Voted(vote) => {
                 // These checks bound the size of the table. The certificate is verified as a whole.
                 acceptor_set.find_index(vote.acceptor)?;
@@ -193,7 +209,13 @@ impl ProposalExchange {
     fn forward_head(&self, file_key: FileKey, head: Arc<CertifiedRecord>) {
         let Context { environment, liveness, .. } = &*self.context;
         let announcement = Announce { records: vec![head], forwarding: Forwarding::None };
-        liveness.call_home_servers(&announcement);
+        let topology = liveness.get_topology();
+        if topology.is_large_fleet() {
+            // There, the server that gets the site's announcement notices a failed assembler, so no reply is needed.
+            environment.notify(topology.home_servers.iter().copied(), &announcement);
+        } else {
+            liveness.call_home_servers(&announcement);
+        }
         // This server's own copy marks the head as announced.
         environment.notify([environment.peer_id], &announcement);
         let SiteServers { assemblers, slow_servers } = self.choose_servers(file_key).unwrap_or_default();
@@ -213,6 +235,9 @@ impl ProposalExchange {
             let load = if is_directory { LOAD_PER_HEAD / 2 } else { LOAD_PER_HEAD };
             let (now, mut idle_time) = (self.context.environment.get_time(), self.idle_time.lock());
             *idle_time = (now.max(*idle_time) + load).min(now + MAX_LOAD * 2);
+        }
+        if let Some(change_times) = self.change_times.as_ref().filter(|_| !is_pulled) {
+            change_times.lock().insert(file_key, self.context.environment.get_time());
         }
         self.table.lock().remove_decided(head.log, head.slot);
         self.signals.get_signal(file_key).notify(usize::MAX);

@@ -20,6 +20,8 @@ const UNRESTRICTED_ROUND_PERIOD: usize = 4;
 const MAX_CONCURRENT_PULLS: usize = 3;
 /// Longest wait for one reply, which may queue behind other pulls on a slow link.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
+/// How much later than the partner's reply a record that the partner had may arrive by push.
+const PUSH_DELAY: Duration = Duration::from_millis(50);
 
 pub(super) fn start_anti_entropy(context: &Arc<Context>, hints: &Arc<HeadHints>) {
     let service = Arc::new((context.clone(), hints.clone()));
@@ -71,12 +73,21 @@ async fn pull_differences(context: &Context, partner: PeerId, pulls: &Semaphore)
     let timeout = REQUEST_TIMEOUT + liveness.estimate_round_trip(partner) * 8;
     let shards = context.list_shards();
     let request = CompareShards(heads.get_fingerprint(), roster.get_roster().get_position());
+    let get_digest = |shard| heads.get_shard_fingerprint(shard).get_digest();
+    let earlier_digests = Vec::from_iter(shards.iter().copied().map(get_digest));
     let (position, digests) = environment.call(partner, &request, timeout).await?;
     roster.fetch_position(position, partner, timeout).await?;
-    let select_different = |(shard, digest): (_, Option<_>)| {
-        (heads.is_current(shard) && heads.get_shard_fingerprint(shard).get_digest() != digest?).then_some(shard)
+    // Under load, records are always in flight. A shard lacks nothing if it had the partner's digest at any time.
+    let select_different = |((shard, earlier_digest), digest): (_, Option<_>)| {
+        digest.filter(|digest| *digest != earlier_digest).map(|digest| (shard, digest))
     };
-    let shards: Vec<ShardId> = shards.into_iter().zip(digests).filter_map(select_different).collect();
+    let is_different = |&(shard, digest): &(ShardId, [u8; 8])| heads.is_current(shard) && get_digest(shard) != digest;
+    let differences = shards.into_iter().zip(earlier_digests).zip(digests).filter_map(select_different);
+    let differences = Vec::from_iter(differences.filter(is_different));
+    if !differences.is_empty() {
+        environment.sleep(PUSH_DELAY).await;
+    }
+    let shards = Vec::from_iter(differences.into_iter().filter(is_different).map(|(shard, _)| shard));
     if !shards.is_empty()
         && !heads.has_pull_backlog()
         && let Ok(_permit) = pulls.try_acquire()
