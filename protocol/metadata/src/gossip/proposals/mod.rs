@@ -135,7 +135,6 @@ impl ProposalExchange {
             return None;
         }
         let (topology, mut chosen) = (liveness.get_topology(), SiteServers::default());
-        (!topology.is_large_fleet()).then_some(())?;
         for servers in topology.iterate_server_groups() {
             match self.context.choose_server(servers, file_key) {
                 Some(server) if topology.well_connected_servers.contains(&server) => chosen.assemblers.push(server),
