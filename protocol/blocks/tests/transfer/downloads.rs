@@ -6,7 +6,7 @@ use meshdrive_blocks::transfer::Placement;
 use meshdrive_core::chunk_store::ChunkStore;
 use meshdrive_core::content::{Availability, StripeSet};
 use meshdrive_core::content_tree::ContentError;
-use meshdrive_core::environment::Priority;
+use meshdrive_core::environment::{Method, Priority};
 use meshdrive_core::ids::PeerId;
 use meshdrive_core::roster::PeerKind;
 use meshdrive_simenv::Verdict;
@@ -57,6 +57,22 @@ fn paused_gateway_costs_no_round_trip() {
         let (result, elapsed) = cluster.measure(cluster.get_peer(READER).read_file(&file));
         result.unwrap();
         assert_round_trips(elapsed, 1);
+    }
+}
+
+#[test]
+fn unanswered_fetch_for_a_laptop_does_not_block_later_reads_of_its_gateway() {
+    for gateway in [PeerId(0), PeerId(1)] {
+        let cluster = start_cluster();
+        let file = cluster.save_file(WRITER, None, SMALL_LENGTH);
+        cluster.simulation.set_message_filter(|message| {
+            let is_lost = message.method == Method::FETCH_OBJECTS && message.destination > READER;
+            if is_lost { Verdict::Drop } else { Verdict::Deliver }
+        });
+        cluster.run(cluster.get_peer(READER).read_file(&file)).unwrap_err();
+        cluster.simulation.clear_message_filter();
+        cluster.run_for(TIMEOUT * 2);
+        cluster.run(cluster.get_peer(gateway).read_file(&file)).unwrap();
     }
 }
 

@@ -49,12 +49,30 @@ impl Request for RegistrationQuery {
 impl Membership {
     pub(crate) fn serve_boot_registry(self: &Arc<Self>) {
         self.environment.serve(self, async |this: Arc<Self>, sender: PeerId, registration: Registration| {
+            let previous = this.read_registration(sender);
             this.environment.database.put_value(REGISTRATIONS, sender.0.to_be_bytes(), &registration);
+            if previous.is_some_and(|previous| previous.boot_id != registration.boot_id) {
+                this.environment.spawn(this.clone().verify_registration(sender, registration));
+            }
         });
         self.environment.serve(self, async |this: Arc<Self>, _, RegistrationQuery(servers)| {
-            let read_row = |server: PeerId| this.environment.database.get_value(REGISTRATIONS, &server.0.to_be_bytes());
-            servers.into_iter().filter_map(|server| Some((server, read_row(server)?))).collect()
+            servers.into_iter().filter_map(|server| Some((server, this.read_registration(server)?))).collect()
         });
+    }
+
+    fn read_registration(&self, server: PeerId) -> Option<Registration> {
+        self.environment.database.get_value(REGISTRATIONS, &server.0.to_be_bytes())
+    }
+
+    /// Corrects `registration` if it is the late request of an earlier process. Only an answer of `server` shows that.
+    async fn verify_registration(self: Arc<Self>, server: PeerId, registration: Registration) {
+        if let Some(boot_id) = self.fetch_boot_id(server, REGISTRATION_TIMEOUT).await
+            && boot_id != registration.boot_id
+            && self.read_registration(server).is_some_and(|stored| stored.boot_id == registration.boot_id)
+        {
+            let corrected = Registration { boot_id, ..registration };
+            self.environment.database.put_value(REGISTRATIONS, server.0.to_be_bytes(), &corrected);
+        }
     }
 
     /// Registers this server's boot ID at a quorum of each generation of the roster's acceptors, and again after one of
@@ -83,13 +101,17 @@ impl Membership {
             }
             let calls =
                 set.acceptors.iter().map(|&acceptor| environment.call(acceptor, &registration, REGISTRATION_TIMEOUT));
-            // A call to an acceptor that starts later is lost, and its timeout would outlast this server's catch-up.
-            let wait_for_new_boot = async {
-                while list_boots().is_subset(&boots) {
+            // A call to an acceptor that is down or cut off is lost, and its timeout would outlast this server's catch-up.
+            // So it is repeated when an acceptor starts, and when progress shows that this server reaches the others.
+            let get_progress =
+                || (self.roster.get_roster().version, self.consensus.recovery.list_catching_up_shards().is_empty());
+            let progress = get_progress();
+            let wait_for_change = async {
+                while list_boots().is_subset(&boots) && get_progress() == progress {
                     environment.sleep(PENDING_CHECK_INTERVAL).await;
                 }
             };
-            let Either::Left((replies, _)) = select(join_all(calls), pin!(wait_for_new_boot)).await else { continue };
+            let Either::Left((replies, _)) = select(join_all(calls), pin!(wait_for_change)).await else { continue };
             if replies.iter().flatten().count() >= set.get_quorum_size() {
                 (registered_generation, registered_boots, backoff) = (Some(generation), boots, RETRY_BACKOFF);
             } else {

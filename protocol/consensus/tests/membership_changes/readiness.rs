@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
+use meshdrive_core::environment::Method;
 use meshdrive_core::ids::PeerId;
+use meshdrive_simenv::Verdict;
 
 use crate::fixture::{ADMIN, Drive, TIMEOUT, WRITER};
 
@@ -59,6 +61,45 @@ fn acceptor_that_started_before_the_others_votes_after_two_other_crashes() {
     drive.simulation.run_for(Duration::from_millis(100));
     (2..8).filter(|&server| server != isolated).for_each(|server| drive.start_peer(server));
     drive.simulation.run_for(Duration::from_secs(3));
+    replace_acceptor_during_partition(&drive);
+}
+
+#[test]
+fn late_registration_of_an_earlier_process_does_not_replace_the_current_boot_id() {
+    let mut drive = Drive::start(6);
+    drive.simulation.run_for(TIMEOUT);
+    let isolated = drive.get_roster(WRITER).roster_shard.get_acceptor_set().acceptors[1];
+    drive.simulation.set_message_filter(|message| match message.method {
+        Method::REGISTER_BOOT => Verdict::Hold,
+        _ => Verdict::Deliver,
+    });
+    drive.start_peer(isolated.0);
+    drive.simulation.run_for(Duration::from_millis(100));
+    drive.simulation.clear_message_filter();
+    drive.start_peer(isolated.0);
+    drive.simulation.run_for(TIMEOUT);
+    drive.simulation.release_held_messages();
+    drive.simulation.run_for(TIMEOUT);
+    replace_acceptor_during_partition(&drive);
+}
+
+#[test]
+fn acceptor_whose_first_registration_is_lost_registers_when_the_roster_advances() {
+    let mut drive = Drive::start(6);
+    drive.simulation.run_for(TIMEOUT);
+    let acceptors = drive.get_roster(WRITER).roster_shard.get_acceptor_set().acceptors.clone();
+    drive.simulation.set_message_filter(|message| match message.method {
+        Method::REGISTER_BOOT => Verdict::Drop,
+        _ => Verdict::Deliver,
+    });
+    drive.start_peer(acceptors[1].0);
+    drive.simulation.run_for(Duration::from_secs(2));
+    drive.simulation.clear_message_filter();
+    let name = format!("peer-{}", (2..8).find(|&server| !acceptors.contains(&PeerId(server))).unwrap());
+    for is_draining in [true, false] {
+        drive.simulation.block_on(drive.get_membership(ADMIN).set_draining(&name, is_draining, TIMEOUT)).unwrap();
+    }
+    drive.simulation.run_for(Duration::from_millis(500));
     replace_acceptor_during_partition(&drive);
 }
 

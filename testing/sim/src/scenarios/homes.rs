@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use futures::TryStreamExt;
 use meshdrive_blocks::repair::HomeReport;
 use meshdrive_consensus::membership::describe_volume;
+use meshdrive_consensus::paxos::messages::Prepare;
 use meshdrive_core::content::{StripeSet, TreeRoot};
 use meshdrive_core::environment::UplinkState;
 use meshdrive_core::ids::{FileKey, SiteId};
@@ -408,6 +409,59 @@ fn content_enters_the_new_site_of_a_home_once() {
     let copy_count = *received_bytes.lock() as f64 / lengths.iter().sum::<usize>() as f64;
     assert!((1.0..1.2).contains(&copy_count), "{copy_count} copies have entered the site");
     drive.run_until(|| trees[1..].iter().all(|&tree| drive.count_copies(site, tree) == [3, 1]));
+}
+
+#[test]
+fn home_that_moves_before_its_inherited_votes_are_completed_saves_at_the_new_site() {
+    let drive = HomeDrive::start(LONG_RETENTION_SECONDS);
+    let append_empty_body = async |peer| {
+        let (services, path) = (drive.get_services(peer), parse_path("camp/a"));
+        services.saver.save_file(&path, WriteMode::Append, Bytes::new().into(), WriteOptions::default()).await
+    };
+    let (admin, roster) = (drive.get_services(SERVER), drive.cluster.find_newest_roster());
+    let home_peers = drive.partition_peers(HOME_SITE).0;
+    let log = LogId::File(drive.simulation.block_on(append_empty_body(WRITER)).unwrap().file_id.0);
+    drive.simulation.run_for(DEFAULT_TIMEOUT);
+    let (shard, slot) = (roster.get_log_shard(log), drive.get_services(WRITER).heads.get_slot(log));
+    // The acceptors vote, and nobody receives the votes.
+    let mut has_proposed = false;
+    drive.simulation.set_message_filter(move |message| {
+        has_proposed |= [Method::ACCEPT, Method::FAST_ACCEPT].contains(&message.method);
+        if has_proposed && message.source != WRITER { Verdict::Drop } else { Verdict::Deliver }
+    });
+    _ = drive
+        .simulation
+        .block_on(drive.get_services(WRITER).environment.run_with_timeout(ROUND_TRIP * 3, append_empty_body(WRITER)));
+    drive.cluster.shut_down_peer(WRITER);
+    // The planner gets the copies of a quorum of the new site, and waits for the last server while an epoch begins.
+    let planner = *roster.roster_shard.get_acceptor_set().acceptors.iter().min().unwrap();
+    let silent_server = drive.partition_peers(OTHER_SITE).0[3];
+    deliver_only(&drive.simulation, move |message| {
+        let prepare = message.decode_request::<Envelope<Prepare>>();
+        let is_planner = [message.source, message.destination].contains(&planner) && message.source != silent_server;
+        message.source != WRITER
+            && prepare.is_none_or(|prepare| prepare.body.read.log != log)
+            && (message.method != Method::LEARN_SHARDS || is_planner)
+    });
+    let site_name = &roster.sites[OTHER_SITE.0 as usize].name;
+    drive.simulation.block_on(admin.membership.move_home("camp", site_name, DEFAULT_TIMEOUT.into())).unwrap();
+    drive.simulation.run_for(ROUND_TRIP * 14);
+    drive.simulation.set_clock_rate(planner, 0.01);
+    let servers = Vec::from_iter(home_peers.into_iter().filter(|&peer| peer != WRITER));
+    let backups = Vec::from_iter(servers.iter().map(|&server| (server, drive.cluster.create_backup(server))));
+    servers.iter().for_each(|&server| drive.cluster.shut_down_peer(server));
+    backups.into_iter().for_each(|(server, backup)| drive.cluster.restore_backup(server, Some(backup), false));
+    servers.iter().for_each(|&server| drive.cluster.start_peer(server));
+    let get_row = || drive.cluster.find_newest_roster().get_shard(shard).unwrap().clone();
+    let generation = roster.get_shard(shard).unwrap().get_generation() + 1;
+    drive.run_until(|| get_row().complete_generation == generation);
+    assert_ne!(drive.cluster.find_newest_roster().epochs.get_newest_id(shard), roster.epochs.get_newest_id(shard));
+    assert_eq!(drive.get_services(servers[0]).heads.get_slot(log), slot);
+    drive.simulation.set_clock_rate(planner, 1.0);
+    drive.run_until(|| get_row().get_acceptor_set().acceptors.contains(&silent_server));
+    deliver_only(&drive.simulation, |message| message.source != WRITER);
+    drive.simulation.run_for(DEFAULT_TIMEOUT);
+    assert_eq!(drive.simulation.block_on(append_empty_body(READER)).unwrap().version, 3);
 }
 
 #[test]

@@ -29,6 +29,8 @@ use crate::transfer::site_copies::SITE_SEARCH_TIMEOUT;
 const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(20), Duration::from_millis(500));
 /// A stalled fetch checks its progress this often. The first answer arrives before a hedge, at half the timeout.
 const PROGRESS_CHECKS_PER_TIMEOUT: u32 = 3;
+/// An attempt with a shorter timeout still waits this long, so that a gateway caches the objects for the reader's retry.
+const MIN_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// An object and its approximate length, which decides how many share a request.
 #[derive(Clone, Copy)]
@@ -122,6 +124,8 @@ impl Fetcher {
     }
 
     /// Tries each source of `objects` once. Some may still be missing afterwards.
+    ///
+    /// Other fetches wait for its claim, so it ends when it has stalled for the timeout, even if a request is still open.
     pub fn attempt_fetch<'a>(&'a self, objects: &'a [SizedObject]) -> BoxFuture<'a, Result<(), StorageError>> {
         let route = Route(self.scope, self.pattern);
         let claim = self.block_service.claim_missing(route, objects.iter().map(|object| object.id));
@@ -137,8 +141,10 @@ impl Fetcher {
             Ok(())
         };
         async move {
-            let Either::Left((result, _)) = select(pin!(fetch), pin!(self.watch_progress(objects))).await;
-            result
+            match select(pin!(fetch), pin!(self.watch_progress(objects))).await {
+                Either::Left((result, _)) => result,
+                Either::Right(_) => Ok(()),
+            }
         }
         .boxed()
     }
@@ -158,13 +164,17 @@ impl Fetcher {
     }
 
     /// Postpones the timeout and the hedges for as long as some of `objects` are on their way, however slowly.
-    async fn watch_progress(&self, objects: &[SizedObject]) -> ! {
-        let period = self.timeout / PROGRESS_CHECKS_PER_TIMEOUT;
+    /// Returns when none has been for the timeout.
+    async fn watch_progress(&self, objects: &[SizedObject]) {
+        let (environment, period) = (&self.block_service.environment, self.timeout / PROGRESS_CHECKS_PER_TIMEOUT);
+        let (start_time, timeout) = (environment.get_time(), self.timeout.max(MIN_ATTEMPT_TIMEOUT));
         loop {
             self.wait_until_stalled(period, period.max(RETRY_BACKOFF.compute_delay(0))).await;
             let missing = objects.iter().map(|object| object.id).filter(|&id| !self.block_service.store.contains(id));
             if self.block_service.is_receiving(missing.collect(), period).await {
                 self.record_progress();
+            } else if environment.get_time().saturating_sub(start_time.max(*self.last_progress_at.lock())) > timeout {
+                return;
             }
         }
     }

@@ -66,8 +66,9 @@ impl Recovery {
                 false => row.complete_generation < epoch.first_generation,
             };
         // A quorum may need this acceptor in order to complete the inherited votes. Any other server waits for that, or
-        // its head of a record that has only votes would look undone.
-        let may_copy_votes = is_voter && participants.contains(&own_id);
+        // its head of a record that has only votes would look undone. A later generation may have no participant at all.
+        let may_copy_votes =
+            is_voter && (participants.contains(&own_id) || row.get_generation() > epoch.first_generation);
         let is_source = |report: &StateReport| {
             let mut generations = report.generations.iter().filter(|it| it.generation >= epoch.first_generation);
             report.state_epoch == Some(epoch.id)
