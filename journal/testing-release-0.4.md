@@ -23,10 +23,10 @@ Two other testers compared the builds before and after, for about 20 minutes. Fi
 | With shared hosts, one crash stopped saves | [Fixed](bugs/k106-record-on-two-acceptors.md), except in a home on 3 hosts |
 | `restore --member` left a file overwritten | [Fixed](bugs/member-restore-deleted-copies.md) |
 | One cut-off home blocked `restore --member` everywhere | [Open](bugs/member-restore-deleted-copies.md): a fix hid a moved file, and was undone |
-| Reads of a complete pin failed at a cut-off site | Fixed for `get -r`, which now reports an outdated copy only for a home (`fixed/get_fetches_pin_at_cut_off_site.py`). Open for `find` and `conflicts`. |
+| Reads of a complete pin failed at a cut-off site | Fixed for `get -r`, which now reports an outdated copy only for a home (`fixed/get_fetches_pin_at_cut_off_site.py`). [Fixed later](bugs/k135-outage-looked-empty.md) for `find` and `conflicts`. |
 | A first upload on the page leaves a needless copy of a binary file | Open. Avoiding it would let a cancelled download replace a colleague's edit again. |
 | `mv` within a volume leaves a database's log | Open, and no regression |
-| A pinned listing briefly splits a file set after a home's outage | Open, and no regression: 12 of 1,823 and 77 of 1,994 listings. The first pinned version of a file probably does not wait for the parts of its last transaction. |
+| A pinned listing briefly splits a file set after a home's outage | [Fixed later](bugs/pin-splits-file-set-after-epoch.md), and no regression |
 
 One changed test became weaker: `uploads.test.js` no longer shows that a complete rewrite after a download is saved without a copy, because it is not.
 
@@ -41,12 +41,6 @@ A third tester had 8 minutes for the fixes in this table, and found two regressi
 - On one machine, 24 and 48 laptops that created files below the same missing directories took under 1 s. That failure needs latency.
 - By reading, a lost `.shp` and one silent server block its other parts, and `moves.rs` derives a directory ID without the recovery's key version.
 
-## Simulated schedules that still fail
+## Simulated schedules
 
-At 7abfecf5, 4 of 3,642 home schedules among the seeds 1000010000 to 1000160000 fail. No cause is established. A change of the protocol shifts the schedules, so replay them at that commit.
-
-| Seeds | Rule | Seen |
-| --- | --- | --- |
-| 1000064604, 1000101382 | `Recovery` | After a home's move, one server of the new site fails every copy of a version, and sends no more fetches. Perhaps a fetch that never ends keeps its claim in `InFlightTable`. |
-| 1000127467 | `BootIdsAreCurrent` | A power loss everywhere, then an outage, with a repair delay of 1 s. |
-| 1000137642 | `Recovery` | After a home's move and a new epoch, a peer stays catching up on its shard. |
+At 7abfecf5, 4 of 3,642 home schedules among the seeds 1000010000 to 1000160000 failed. [Their causes are fixed](bugs/home-schedules-of-0.4.md).

@@ -37,6 +37,15 @@ fn encode_key(file_key: FileKey, version: Version) -> Vec<u8> {
     [&file_key.to_bytes()[..], &version.to_be_bytes()].concat()
 }
 
+fn encode_tagged_key(tag: u8, epoch: EpochId, file_key: FileKey, version: Version) -> Vec<u8> {
+    [&[tag][..], &epoch.0.to_be_bytes(), &encode_key(file_key, version)].concat()
+}
+
+fn encode_summary_key(epoch: EpochId, range: PartRange) -> Vec<u8> {
+    [encode_tagged_key(SUMMARY_TAG, epoch, range.file_key, range.last_version), range.after.to_be_bytes().into()]
+        .concat()
+}
+
 /// What is stored of one superseded version.
 pub(crate) enum PartLink {
     Part(Box<Entry>),
@@ -48,15 +57,6 @@ impl Context {
     pub fn get_epoch(&self, file_key: FileKey) -> EpochId {
         let roster = self.roster.get_roster();
         roster.epochs.get_newest_id(roster.get_directory_shard(file_key.directory))
-    }
-
-    fn encode_tagged_key(&self, tag: u8, file_key: FileKey, version: Version) -> Vec<u8> {
-        [&[tag][..], &self.get_epoch(file_key).0.to_be_bytes(), &encode_key(file_key, version)].concat()
-    }
-
-    fn encode_summary_key(&self, range: PartRange) -> Vec<u8> {
-        [self.encode_tagged_key(SUMMARY_TAG, range.file_key, range.last_version), range.after.to_be_bytes().into()]
-            .concat()
     }
 
     /// Deletes the stored parts and links of `file_key`, and returns those parts.
@@ -150,9 +150,13 @@ impl Context {
             }
             ClosureReply::Summary(dependencies) => {
                 let mut batch = WriteBatch::default();
-                batch.put(SUMMARIES, self.encode_summary_key(range), dependencies);
+                batch.put(SUMMARIES, encode_summary_key(self.get_epoch(range.file_key), range), dependencies);
                 for Dependency { file_key, version, .. } in dependencies {
-                    batch.put(SUMMARIES, self.encode_tagged_key(MEMBER_TAG, *file_key, *version), &range);
+                    batch.put(
+                        SUMMARIES,
+                        encode_tagged_key(MEMBER_TAG, self.get_epoch(*file_key), *file_key, *version),
+                        &range,
+                    );
                 }
                 self.environment.database.write(batch);
             }
@@ -161,9 +165,13 @@ impl Context {
 
     /// Returns a range whose summary includes `version` of `file_key`, and so all that this version depends on.
     pub fn find_summarized_range(&self, file_key: FileKey, version: Version) -> Option<PartRange> {
+        self.find_range_in_epoch(self.get_epoch(file_key), file_key, version)
+    }
+
+    fn find_range_in_epoch(&self, epoch: EpochId, file_key: FileKey, version: Version) -> Option<PartRange> {
         let database = &self.environment.database;
         let [first, last] =
-            [version, Version::MAX].map(|version| self.encode_tagged_key(MEMBER_TAG, file_key, version));
+            [version, Version::MAX].map(|version| encode_tagged_key(MEMBER_TAG, epoch, file_key, version));
         let (_, value) = database.scan(SUMMARIES, Bound::Included(&first), Bound::Included(&last), 1).pop()?;
         Some(database.decode_value(&value))
             .filter(|range: &PartRange| range.file_key != file_key || range.after < version)
@@ -174,7 +182,25 @@ impl Context {
     }
 
     pub fn read_summary(&self, range: PartRange) -> Vec<Dependency> {
-        self.environment.database.get_value(SUMMARIES, &self.encode_summary_key(range)).unwrap_or_default()
+        self.find_summary(self.get_epoch(range.file_key), range).unwrap_or_default()
+    }
+
+    fn find_summary(&self, epoch: EpochId, range: PartRange) -> Option<Vec<Dependency>> {
+        self.environment.database.get_value(SUMMARIES, &encode_summary_key(epoch, range))
+    }
+
+    /// Returns the epochs of the shard of `file_key`, the newest first.
+    fn list_epochs(&self, file_key: FileKey) -> Vec<EpochId> {
+        let roster = self.roster.get_roster();
+        let epochs = roster.epochs.list_epochs(roster.get_directory_shard(file_key.directory));
+        epochs.iter().rev().map(|epoch| epoch.id).chain([EpochId::INITIAL]).collect()
+    }
+
+    /// Returns the newest summary of any epoch that includes `version` of `file_key`. It may name undone versions.
+    pub fn find_earlier_summary(&self, file_key: FileKey, version: Version) -> Option<(PartRange, Vec<Dependency>)> {
+        let find_range = |epoch| self.find_range_in_epoch(epoch, file_key, version);
+        let range = self.list_epochs(file_key).into_iter().find_map(find_range)?;
+        Some((range, self.list_epochs(range.file_key).into_iter().find_map(|epoch| self.find_summary(epoch, range))?))
     }
 
     /// Stores the newest parts of `range` from the acceptors' history. After a failure they stay missing.

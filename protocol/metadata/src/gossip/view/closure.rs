@@ -57,6 +57,8 @@ pub(super) struct Walk<'a> {
     pub has_directories: bool,
     /// Whether it takes the newest stored version of each log. A link may skip the required one, which a peer then lacks.
     pub takes_newest: bool,
+    /// Whether summaries of earlier epochs count. A version stays published when the epoch of its summary ends.
+    pub has_earlier_summaries: bool,
     pub max_step_count: usize,
     pub max_part_count: usize,
     pub closure: Closure,
@@ -72,6 +74,7 @@ impl<'a> Walk<'a> {
             lost,
             has_directories: true,
             takes_newest: false,
+            has_earlier_summaries: false,
             max_step_count: usize::MAX,
             max_part_count: 0,
             closure: Closure::default(),
@@ -138,7 +141,16 @@ impl<'a> Walk<'a> {
     /// Adds the summary that includes the last version of `range`. Returns `false` if this laptop has none.
     fn add_summary(&mut self, range: PartRange) -> bool {
         let context = &self.view.context;
-        let Some(summarized) = context.find_summarized_range(range.file_key, range.last_version) else { return false };
+        let (summarized, earlier_summary) = match context.find_summarized_range(range.file_key, range.last_version) {
+            Some(summarized) => (summarized, None),
+            None if self.has_earlier_summaries
+                && let Some((summarized, summary)) =
+                    context.find_earlier_summary(range.file_key, range.last_version) =>
+            {
+                (summarized, Some(summary))
+            }
+            None => return false,
+        };
         if !self.visited_summaries.insert((summarized.file_key, summarized.last_version)) {
             return true;
         }
@@ -146,7 +158,8 @@ impl<'a> Walk<'a> {
         let after = (self.get_floor)(summarized.file_key);
         self.unvisited.push(PartRange { after, last_version: summarized.after, ..summarized });
         let has_directories = self.has_directories;
-        for dependency in context.read_summary(summarized).into_iter().filter(|it| has_directories || it.is_part) {
+        let summary = earlier_summary.unwrap_or_else(|| context.read_summary(summarized));
+        for dependency in summary.into_iter().filter(|it| has_directories || it.is_part) {
             let file_key = dependency.file_key;
             self.raise_version(file_key, dependency.version);
             if self.closure.summarized.get(&file_key).is_none_or(|known| known.version < dependency.version) {
@@ -278,7 +291,8 @@ impl PublishedView {
         get_floor: &dyn Fn(FileKey) -> Version,
     ) -> BTreeMap<FileKey, Version> {
         let lost = LostVersions::new();
-        let mut walk = Walk { has_directories: false, ..Walk::new(self, get_floor, &lost) };
+        let mut walk =
+            Walk { has_directories: false, has_earlier_summaries: true, ..Walk::new(self, get_floor, &lost) };
         for (file_key, entry) in entries {
             if entry.get_last_part_version() > 0 && entry.get_last_part_version() > get_floor(file_key) {
                 walk.add_entry(file_key, entry);
