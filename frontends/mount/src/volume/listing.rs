@@ -34,11 +34,11 @@ pub struct ListedEntry<'a> {
 #[derive(Default)]
 pub struct DirectoryListing {
     id: ListingId,
-    /// `.`, `..` and the files that are not saved yet. They precede the first page, and a page may name them again.
-    local_entries: Vec<(String, FileType)>,
+    /// The entries that precede `page`. An offset keeps its entry until the listing is rewound, since `seekdir` may return to it.
+    earlier_entries: Vec<(String, FileType)>,
+    /// How many of those are `.`, `..` and the files that are not saved yet. A page may name them again.
+    local_entry_count: usize,
     page: Arc<[DirectoryEntry]>,
-    /// The offset of the first entry of `page`.
-    page_offset: u64,
     /// Present unless the listing is from the cache, with the time of its first request. No page is older than that.
     pager: Option<(DirectoryPager, Instant)>,
     /// The entries of all pages so far, unless they are too many for the cache.
@@ -47,8 +47,11 @@ pub struct DirectoryListing {
 
 impl DirectoryListing {
     fn set_page(&mut self, page: Arc<[DirectoryEntry]>) {
-        let is_repeated = |entry: &DirectoryEntry| self.local_entries.iter().any(|(name, _)| *name == entry.name);
-        self.page_offset += self.page.len() as u64;
+        let passed_entries =
+            self.page.iter().map(|entry| (entry.name.clone(), select_file_type(entry.kind, entry.symlink)));
+        self.earlier_entries.extend(passed_entries);
+        let local_entries = &self.earlier_entries[..self.local_entry_count];
+        let is_repeated = |entry: &DirectoryEntry| local_entries.iter().any(|(name, _)| *name == entry.name);
         self.page = match page.iter().any(is_repeated) {
             true => page.iter().filter(|entry| !is_repeated(entry)).cloned().collect(),
             false => page,
@@ -76,12 +79,11 @@ impl Volume {
     ) -> MountResult<()> {
         let listing = self.open_directories.lock().get_listing(handle).ok_or(Errno::EBADF)?;
         let mut listing = listing.lock().await;
-        let has_later_page = listing.page_offset > listing.local_entries.len() as u64;
-        if offset == 0 || listing.local_entries.is_empty() || has_later_page && offset < listing.page_offset {
+        if offset == 0 || listing.earlier_entries.is_empty() {
             let mut local_entries = Vec::from([".", ".."].map(|name| (name.to_owned(), FileType::Directory)));
             local_entries.extend(self.list_new_files(directory).into_iter().map(|name| (name, FileType::RegularFile)));
-            let page_offset = local_entries.len() as u64;
-            *listing = DirectoryListing { local_entries, page_offset, ..DirectoryListing::default() };
+            let (local_entry_count, earlier_entries) = (local_entries.len(), local_entries);
+            *listing = DirectoryListing { earlier_entries, local_entry_count, ..DirectoryListing::default() };
             let cached_listing = self.get_cached_listing(directory);
             if let Some((id, entries)) = cached_listing {
                 self.prefetcher.record_listing(thread_id, directory.get_path(), &entries);
@@ -93,7 +95,7 @@ impl Volume {
                 listing.entries = Some(Vec::new());
             }
         }
-        while offset >= listing.page_offset + listing.page.len() as u64
+        while offset >= (listing.earlier_entries.len() + listing.page.len()) as u64
             && let Some((pager, request_time)) = &mut listing.pager
             && let Some(request) = pager.get_request()
         {
@@ -125,10 +127,11 @@ impl Volume {
             let cache = self.metadata_cache.lock();
             cache.get_epoch().filter(|_| is_large && cache.is_unchanged(directory.number, listing.id))
         };
-        let local_entries = listing.local_entries.iter().map(|(name, file_type)| (name, *file_type, None));
-        let saved_entries = (listing.page.iter().skip(offset.saturating_sub(listing.page_offset) as usize))
+        let earlier_entries =
+            listing.earlier_entries.iter().skip(offset as usize).map(|(name, file_type)| (name, *file_type, None));
+        let saved_entries = (listing.page.iter().skip((offset as usize).saturating_sub(listing.earlier_entries.len())))
             .map(|entry| (&entry.name, select_file_type(entry.kind, entry.symlink), Some(entry).zip(epoch)));
-        let entries = local_entries.skip(offset as usize).chain(saved_entries);
+        let entries = earlier_entries.chain(saved_entries);
         for ((name, file_type, details), next_offset) in entries.zip(offset + 1..) {
             let inode = path.join(name).ok().and_then(|path| self.inodes.lock().find_inode(&path));
             let number = inode.map_or(UNKNOWN_INODE, |inode| inode.serial_number);
