@@ -8,8 +8,8 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use meshdrive_client::{HttpDrive, read_at_least, retry_write};
 use meshdrive_core::interface::{
-    Administration, Consistency, Drive, DriveError, DriveResult, Etag, FileKind, FileReader, ReadOptions, Status,
-    VersionInfo, WriteOptions, find_volume,
+    Administration, Consistency, Drive, DriveError, DriveResult, Etag, FileKind, FileReader, PinStatus, ReadOptions,
+    Status, VersionInfo, WriteOptions, find_volume,
 };
 use meshdrive_core::path::DrivePath;
 use serde::{Deserialize, Serialize};
@@ -20,7 +20,7 @@ use crate::base_versions::BaseVersionStore;
 use crate::copy_records::CopyRecords;
 use crate::locations::{get_base_version_database, get_copy_record_database};
 use crate::peer_selection::PeerLocation;
-use crate::terminal::OutputFormat;
+use crate::terminal::{OutputFormat, print_diagnostic};
 
 /// Passes the leases of the enclosing `lock` commands, as a JSON array of [`HeldLease`].
 pub const LEASES_VARIABLE: &str = "MESHDRIVE_LEASES";
@@ -159,6 +159,27 @@ impl Session {
             result => Ok(result?.is_some_and(|info| info.kind == FileKind::Directory)),
         }
     }
+}
+
+/// Returns the options for a search of `path`, which otherwise needs a quorum. In an outage, a complete pin outside the homes
+/// is searched as `ls -r` lists it and `get -r` fetches it.
+pub async fn select_search_options(session: &Session, path: &DrivePath, options: ReadOptions) -> ReadOptions {
+    let has_path = |pin: &PinStatus| pin.complete && path.starts_with(&pin.path);
+    let is_cut_off = |status: Status| {
+        status.cut_off && find_volume(&status.volumes, path).is_none_or(|volume| volume.site.is_none())
+    };
+    if options.consistency == Consistency::Local
+        && !options.deleted
+        && !path.is_root()
+        && session.drive.list_pins().await.is_ok_and(|pins| pins.iter().any(has_path))
+        && session.drive.get_status().await.is_ok_and(is_cut_off)
+    {
+        print_diagnostic(format!(
+            "{path}: this site is cut off, so the result lacks the saves that its pin has not received"
+        ));
+        return ReadOptions { consistency: Consistency::Offline, ..options };
+    }
+    options
 }
 
 /// Returns whether the peer is ready, or would be if the servers had free space. It then reads and deletes as usual.

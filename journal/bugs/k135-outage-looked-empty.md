@@ -16,4 +16,7 @@ Each way to end an upload goes through `#stopUpload`, which says "perhaps saved"
 
 **Cost.** One quorum round trip for each directory of a walk, 32 at once, and for each history, 128 at once, also with `--at`. `get -r` asks its own peer for the status. Without a quorum these commands need `--consistency offline`, as does a search of `/` at a cut-off site.
 
+**A regression.** `find` and `conflicts` then failed for a complete pin at a cut-off site, which exists for that outage. `select_search_options` now searches such a pin outside the homes
+as `ls -r` and `get -r` read it, with a diagnostic and exit code 0. That result can lack saves of other sites. The API, the root and homes keep the rule (`fixed/find_fails_for_pin_at_cut_off_site.py`).
+
 **Test.** `frontends/http/web/tests/outages.test.js`, where a proxy stands for the paused or killed peer and the stopped home, and `searches_fail_instead_of_omitting_the_saves_of_a_cut_off_home` in `tests/cli/volume_trees.rs`.

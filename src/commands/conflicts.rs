@@ -11,7 +11,7 @@ use meshdrive_core::path::DrivePath;
 use super::list::MAX_SORTED_ENTRIES;
 use crate::arguments::{ConsistencyArgument, parse_drive_path};
 use crate::failure::Failures;
-use crate::session::Session;
+use crate::session::{Session, select_search_options};
 use crate::terminal::format_time;
 use crate::tree::convert_listing_error;
 
@@ -26,6 +26,7 @@ pub struct ConflictsArguments {
 
 pub async fn print_conflicts(session: &Session, arguments: ConflictsArguments) -> Result<()> {
     let (path, options) = (arguments.path, arguments.consistency.to_read_options(session.timeout));
+    let options = select_search_options(session, &path, options).await;
     let conflicts = list_conflicts(&session.drive, path.clone(), options).await.context(path)?;
     let mut runs = pin!(conflicts.map_err(convert_listing_error).chunks(MAX_SORTED_ENTRIES));
     let mut failures = Failures::new(session.format);

@@ -11,7 +11,7 @@ use meshdrive_core::path::DrivePath;
 
 use crate::arguments::{ConsistencyArgument, parse_drive_path};
 use crate::failure::Failures;
-use crate::session::Session;
+use crate::session::{Session, select_search_options};
 use crate::terminal::{format_size, format_time};
 use crate::tree::{TreeEntry, convert_listing_error, list_tree};
 
@@ -71,7 +71,8 @@ pub async fn list_entries(session: &Session, arguments: ListArguments) -> Result
 }
 
 pub async fn find_entries(session: &Session, FindArguments { pattern, path, listing }: FindArguments) -> Result<()> {
-    let matches = search_tree(&session.drive, path, pattern.into(), listing.to_read_options(session)).await;
+    let options = select_search_options(session, &path, listing.to_read_options(session)).await;
+    let matches = search_tree(&session.drive, path, pattern.into(), options).await;
     print_sorted_entries(session, matches.map_err(convert_listing_error), 0, listing.long).await
 }
 
