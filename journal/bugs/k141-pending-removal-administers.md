@@ -9,6 +9,7 @@ the rollback after `recover`, the search of a purge, and the reports of mass cha
 
 The validation of stored records still uses the role alone, since it must give the same result on every peer at any later time.
 
-**Open.** `GET /v1/replicas` answers every member. A writer's `put --force` needs it to find lost files, and would otherwise save every unchanged file again. It shows only what that member can list.
+**Unchanged.** `GET /v1/replicas` answers every member. A writer's `put --force` needs it to find lost files, and would otherwise save every unchanged file again; a second route for that would show the same.
+It shows only what that member can list (`fixed/replica_listing_respects_access_lists.py`). One row of the API's table had described it together with an admin's route, and is now two.
 
 **Test.** `server_whose_removal_is_pending_administers_nothing`.

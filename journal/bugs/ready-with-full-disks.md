@@ -11,6 +11,7 @@ if too few remain. `rm`, `put`, `sync`, `cluster up` and the web page used `read
 
 The mount's check before a deferred save waited for `ready`, so on a full drive each such `close` then took 10 s and gave `EIO`. Model-run independent testing found that. It now gives `ENOSPC` at once.
 
-**Cost.** `meshdrive status` exits with 5 on a full drive. The metric `meshdrive_ready` asks no other peer and is unchanged; `meshdrive_disk_available_bytes` shows a full server.
+**Cost.** `meshdrive status` exits with 5 on a full drive. The metric `meshdrive_ready` at first stayed 1, because it waits for no other peer. It now uses the same function with the last survey's result,
+and each scrape begins a survey in the background. So it lags by one scrape (`fixed/ready_metric_ignores_full_disks.py`).
 
 **Test.** `peer_is_ready_only_while_three_other_servers_have_space`, `close_of_a_redirected_file_on_a_full_drive_reports_no_space`.

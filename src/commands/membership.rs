@@ -83,6 +83,11 @@ pub enum MemberCommand {
         #[arg(value_parser = parse_expiry)]
         time: Expiry,
     },
+    /// Print a member's password for this peer's WebDAV and web page; it ends with the member's removal
+    Token {
+        /// The member
+        name: String,
+    },
 }
 
 /// Nanoseconds since 1970, or no end.
@@ -182,6 +187,10 @@ pub async fn run_member_command(session: &Session, command: MemberCommand) -> Re
             let end = expires_ns.map_or("does not end".to_owned(), |time| format!("ends at {}", format_time(time)));
             let result = serde_json::json!({"member": name, "expires_ns": expires_ns});
             Ok(session.format.print_result(&result, format!("the membership of {name} {end}"))?)
+        }
+        MemberCommand::Token { name } => {
+            let token = session.drive.derive_member_token(&name).await?;
+            Ok(session.format.print_result(&serde_json::json!({"member": name, "token": token}), &token)?)
         }
         MemberCommand::SetRole { name, role } => {
             let change = retry_change(session, |options| session.drive.set_role(&name, role, options));

@@ -105,8 +105,7 @@ fn release_free_memory() {
 async fn run_until_stopped(directory: DataDirectory, arguments: &ServeArguments) -> Result<()> {
     let mut signals = ShutdownSignals::install_handlers()?;
     let config = directory.config.clone();
-    let tokens = Tokens { api_token: directory.api_token.clone(), files_token: Some(directory.files_token.clone()) };
-    let server = ApiServer::bind(&directory.path, config.api, tokens).await?;
+    let (api_token, server) = (directory.api_token.clone(), ApiServer::bind(&directory.path, config.api).await?);
     let webdav_key = directory.identity.derive_grant_seed().derive_key("webdav", &());
     let data_directory = directory.path.clone();
     let node = Node::start(directory).await?;
@@ -121,10 +120,11 @@ async fn run_until_stopped(directory: DataDirectory, arguments: &ServeArguments)
         webdav_key,
         &data_directory,
     );
-    let router = create_router(backend).merge(webdav);
+    let (router, tokens) =
+        (create_router(backend).merge(webdav), Tokens { api_token, user_tokens: Some(node.clone()) });
     let read_stdin_to_end = async { tokio::io::copy(&mut tokio::io::stdin(), &mut tokio::io::sink()).await };
     tokio::select! {
-        never = server.serve(router) => match never {},
+        never = server.serve(router, &tokens) => match never {},
         () = node.wait_until_restart_is_needed() => {
             tracing::info!("restarting for a change of the roster");
             node.stop().await;

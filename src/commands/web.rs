@@ -28,7 +28,7 @@ pub async fn serve_web_page(session: &Session, WebArguments { port }: WebArgumen
     let url = format!("http://{}/#token={token}", listener.local_addr()?);
     session.format.print_result(&serde_json::json!({"url": url}), format!("Open {url} (Ctrl-C stops serving it)"))?;
     let drive = Arc::new(session.drive.clone());
-    let tokens = Tokens { api_token: token, files_token: None };
+    let tokens = Tokens { api_token: token, user_tokens: None };
     let router = create_router(Backend { drive: drive.clone(), administration: drive, possessions: None });
     match serve_tcp(listener, &tokens, forward_tree_changes(router, session.drive.clone())).await {}
 }

@@ -16,8 +16,8 @@ use reqwest::Method;
 use crate::HttpDrive;
 use crate::call::{Call, convert_error};
 use crate::wire::{
-    AccessGrant, ConnectivityList, DriveIdentity, EmptyReply, ExpiryChange, GroupList, MemberList, PeerList,
-    PurgeRequest, RoleChange, SitePinList, SiteQuery, SyncList, TicketList, VolumeList, encode_segment,
+    AccessGrant, ConnectivityList, DriveIdentity, EmptyReply, ExpiryChange, GroupList, MemberList, MemberToken,
+    PeerList, PurgeRequest, RoleChange, SitePinList, SiteQuery, SyncList, TicketList, VolumeList, encode_segment,
 };
 
 impl Call<'_> {
@@ -86,6 +86,11 @@ impl Administration for HttpDrive {
 
     async fn list_members(&self) -> DriveResult<Vec<MemberInfo>> {
         Ok(Call::new(self, Method::GET, "/v1/members").receive_json::<MemberList>().await?.members)
+    }
+
+    async fn derive_member_token(&self, member: &str) -> DriveResult<String> {
+        let call = Call::new(self, Method::GET, &format!("/v1/member-tokens/{}", encode_segment(member)));
+        Ok(call.receive_json::<MemberToken>().await?.token)
     }
 
     async fn list_peers(&self) -> DriveResult<Vec<PeerInfo>> {

@@ -71,6 +71,10 @@ impl Administration for Node {
         Ok(self.membership.list_members())
     }
 
+    async fn derive_member_token(&self, member: &str) -> DriveResult<String> {
+        self.find_member_token(member)
+    }
+
     async fn list_peers(&self) -> DriveResult<Vec<PeerInfo>> {
         let (reports, roster) = (self.usage.fetch_reports().await, self.roster.get_roster());
         let reports: HashMap<_, _> =

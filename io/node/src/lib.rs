@@ -22,6 +22,7 @@ mod status;
 mod storage;
 mod syncs;
 mod usage;
+mod user_tokens;
 mod volume_changes;
 mod volume_settings;
 
@@ -54,6 +55,7 @@ pub struct Node {
     services: Services,
     metrics: Registry,
     save_metrics: SaveMetrics,
+    full_peers: Arc<metrics::FullPeers>,
     limit_reloader: LimitReloader,
     relay_announcer: Arc<RelayAnnouncer>,
     usage: Arc<Usage>,
@@ -118,6 +120,7 @@ impl Node {
             services,
             metrics,
             save_metrics,
+            full_peers: Arc::default(),
             limit_reloader,
             relay_announcer,
             usage,

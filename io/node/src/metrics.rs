@@ -1,7 +1,9 @@
 //! The metrics of a peer's health and of its saves.
 
+use std::sync::Arc;
 use std::time::Instant;
 
+use meshdrive_core::ids::PeerId;
 use meshdrive_core::interface::{DriveError, DriveResult};
 use meshdrive_core::liveness::Liveness;
 use meshdrive_core::signing::Signer;
@@ -52,15 +54,37 @@ impl SaveMetrics {
     }
 }
 
+/// The peers whose disks were full in the last survey.
+#[derive(Default)]
+pub(crate) struct FullPeers {
+    pub peers: parking_lot::Mutex<Vec<PeerId>>,
+    /// Held while a scrape's survey runs.
+    survey_lock: Arc<tokio::sync::Mutex<()>>,
+}
+
 impl Node {
-    /// Returns all metrics in the Prometheus text format. It asks no other peer, so it answers at once in any outage.
+    /// Returns the result of the last survey, and begins one for the next scrape.
+    fn list_full_peers(&self) -> Vec<PeerId> {
+        if let Ok(guard) = self.full_peers.survey_lock.clone().try_lock_owned() {
+            let (full_peers, repair) = (self.full_peers.clone(), self.repair.clone());
+            self.environment.spawn(async move {
+                let survey = repair.survey_replicas().await;
+                *full_peers.peers.lock() = survey.full_peers;
+                drop(guard);
+            });
+        }
+        self.full_peers.peers.lock().clone()
+    }
+
+    /// Returns all metrics in the Prometheus text format. It waits for no other peer, so it answers at once in any outage.
     pub(crate) fn encode_metrics(&self) -> String {
         let (roster, disk) = (self.roster.get_roster(), self.store.get_health());
         let unreachable_count = roster.iterate_servers().filter(|server| !self.liveness.is_live(server.id)).count();
         let own_server_site = roster.iterate_servers().find(|it| it.id == self.directory.peer_id).map(|it| it.site);
+        let is_ready = self.check_readiness(&roster, &self.list_full_peers()).0;
         let mut gauges = Registry::with_prefix("meshdrive");
         let rows = [
-            ("ready", "1 if this peer can read and save", self.check_readiness(&roster).0.into()),
+            ("ready", "1 if this peer can read and save", is_ready.into()),
             ("unreachable_servers", "Servers that this peer cannot reach", unreachable_count as u64),
             ("disk_available_bytes", "Space on this peer for further replicas and pins", disk.available_bytes),
             ("disk_retained_bytes", "Replicas and pins on this peer", disk.retained_bytes),

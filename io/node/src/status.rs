@@ -102,12 +102,8 @@ impl Node {
         self.membership.poll_undone_changes();
         let roster = self.roster.get_roster();
         let own_peer = roster.get_peer(self.directory.peer_id);
-        let (mut ready, mut problems) = self.check_readiness(&roster);
-        if ready && let Some(shortage) = self.describe_holder_shortage(&roster, &full_peers) {
-            let remedy = "Enlarge the full disks, add servers or delete files. Reads and deletions still work.";
-            problems.push(create_problem("no_space", format!("without the servers that are full, {shortage}"), remedy));
-            ready = false;
-        }
+        let (mut ready, mut problems) = self.check_readiness(&roster, &full_peers);
+        self.full_peers.peers.lock().clone_from(&full_peers);
         let mut volumes = self.describe_volumes(&roster, ready, &full_peers);
         for (volume, row) in roster.iterate_volumes().zip(&mut volumes) {
             homes.get(&volume.id).inspect(|report| report.fill_status(row));
@@ -159,7 +155,7 @@ impl Node {
     }
 
     /// Returns whether this peer can read and save outside the homes, and the causes that no other check reports if it cannot.
-    pub(crate) fn check_readiness(&self, roster: &Roster) -> (bool, Vec<Problem>) {
+    pub(crate) fn check_readiness(&self, roster: &Roster, full_peers: &[PeerId]) -> (bool, Vec<Problem>) {
         let mut problems: Vec<Problem> = self.check_catch_up().into_iter().chain(self.check_holders(roster)).collect();
         let is_hash_shard = |&shard: &ShardId| roster.get_shard_scope(shard) == Scope::HashShards;
         let mut ready = problems.is_empty()
@@ -175,6 +171,11 @@ impl Node {
         if ready && self.membership.is_awaiting_fast_commits() {
             let detail = "this peer is waiting until saves take one round trip".to_owned();
             problems.push(create_problem("catching_up", detail, "Wait a few seconds."));
+            ready = false;
+        }
+        if ready && let Some(shortage) = self.describe_holder_shortage(roster, full_peers) {
+            let remedy = "Enlarge the full disks, add servers or delete files. Reads and deletions still work.";
+            problems.push(create_problem("no_space", format!("without the servers that are full, {shortage}"), remedy));
             ready = false;
         }
         (ready, problems)

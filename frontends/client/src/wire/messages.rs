@@ -235,6 +235,13 @@ pub struct MemberList {
     pub members: Vec<MemberInfo>,
 }
 
+/// The reply to `GET /v1/member-tokens/{name}`.
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct MemberToken {
+    /// A WebDAV password or bearer token.
+    pub token: String,
+}
+
 /// The peers of a drive.
 #[derive(Serialize, Deserialize, ToSchema)]
 pub struct PeerList {

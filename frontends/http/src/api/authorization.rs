@@ -1,5 +1,8 @@
 //! Access control of the TCP listener. The Unix socket relies on its file mode instead.
 
+use std::sync::Arc;
+
+use axum::body::Body;
 use axum::extract::{Request, State};
 use axum::http::{HeaderMap, Method, StatusCode, header};
 use axum::middleware::{self, Next};
@@ -7,7 +10,8 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
 use base64::prelude::{BASE64_STANDARD, Engine};
-use meshdrive_core::interface::DriveError;
+use futures::{StreamExt, future};
+use meshdrive_core::interface::{DriveError, TokenScope, UserTokens};
 
 use crate::api::error::ApiResult;
 use crate::api::files_token;
@@ -17,13 +21,20 @@ use crate::api::web::{LinkSigner, create_download_link, render_page};
 /// The URL path of WebDAV. Only there is a token also accepted as a Basic password, which a browser would remember.
 pub const WEBDAV_PREFIX: &str = "/dav";
 
+const WEBDAV_PASSWORD_DETAIL: &str = "the password is the output of `meshdrive member token NAME` on this peer, or the \
+                                      content of the data directory's files-token file, with any user name";
+const BEARER_TOKEN_DETAIL: &str = "send \"Authorization: Bearer TOKEN\" with the content of the data directory's api-token or \
+                                   files-token file, or with the output of `meshdrive member token NAME`";
+const REVOKED_TOKEN_DETAIL: &str = "a member has been removed, so this server's shared files-token opens no files any more; \
+                                    use the output of `meshdrive member token NAME` on this server";
+
 /// The secrets that a TCP listener accepts.
 #[derive(Clone)]
 pub struct Tokens {
     /// Permits everything that the peer's member may do.
     pub api_token: String,
-    /// Permits the operations on files, and reading the status. It can be shared with the users of WebDAV and the page.
-    pub files_token: Option<String>,
+    /// Decides about all other tokens.
+    pub user_tokens: Option<Arc<dyn UserTokens>>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, serde::Serialize)]
@@ -31,21 +42,30 @@ pub struct Tokens {
 enum Access {
     Full,
     Files,
+    Monitoring,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 struct Credentials {
     /// BLAKE3 hashes compare in constant time.
     api_token_hash: blake3::Hash,
-    files_token_hash: Option<blake3::Hash>,
+    user_tokens: Option<Arc<dyn UserTokens>>,
     link_signer: LinkSigner,
 }
 
 impl Credentials {
     fn find_access(&self, token: &str) -> Option<Access> {
-        let hash = hash_token(token);
-        let is_files_token = self.files_token_hash == Some(hash);
-        is_files_token.then_some(Access::Files).or((self.api_token_hash == hash).then_some(Access::Full))
+        match self.user_tokens.as_ref().and_then(|tokens| tokens.find_scope(token.trim())) {
+            Some(TokenScope::Files) => Some(Access::Files),
+            Some(TokenScope::Monitoring) => Some(Access::Monitoring),
+            None => (self.api_token_hash == hash_token(token)).then_some(Access::Full),
+        }
+    }
+
+    /// Ends the body of `response` before its first chunk after `token` has lost access to files.
+    fn end_at_revocation(self, token: String, response: Response) -> Response {
+        let is_permitted = move |_: &_| future::ready(self.find_access(&token) == Some(Access::Files));
+        response.map(|body| Body::from_stream(body.into_data_stream().take_while(is_permitted)))
     }
 }
 
@@ -53,7 +73,7 @@ impl Credentials {
 pub fn protect_router(router: Router, tokens: &Tokens) -> Router {
     let credentials = Credentials {
         api_token_hash: hash_token(&tokens.api_token),
-        files_token_hash: tokens.files_token.as_deref().map(hash_token),
+        user_tokens: tokens.user_tokens.clone(),
         link_signer: LinkSigner::generate(),
     };
     let link_state = (credentials.link_signer, router.clone());
@@ -78,11 +98,15 @@ async fn authorize_request(
     let password = parse_basic_credentials(request.headers()).filter(|_| is_webdav).map(|(_, password)| password);
     let token = get_credentials(request.headers(), "bearer").or(password.as_deref());
     let access = token.and_then(|token| credentials.find_access(token)).or(is_link.then_some(Access::Files));
+    let is_stream = access == Some(Access::Files) && request.uri().path().starts_with("/v1/events");
+    let stream_token = token.filter(|_| is_stream).map(str::to_owned);
+    let is_revoked = access == Some(Access::Monitoring) && !files_token::is_monitoring(request.method(), request.uri());
+    let access = access.filter(|_| !is_revoked);
     let is_authorized = access.is_some();
     if !is_authorized && is_webdav {
         let challenge = [(header::WWW_AUTHENTICATE, "Basic realm=\"meshdrive\"")];
-        let detail = "the password is the content of the data directory's files-token file, with any user name\n";
-        return Ok((StatusCode::UNAUTHORIZED, challenge, detail).into_response());
+        let detail = if is_revoked { REVOKED_TOKEN_DETAIL } else { WEBDAV_PASSWORD_DETAIL };
+        return Ok((StatusCode::UNAUTHORIZED, challenge, format!("{detail}\n")).into_response());
     }
     if !is_authorized && is_page_navigation(&request) {
         // A browser shows the body of this refusal, which asks for the token.
@@ -90,7 +114,7 @@ async fn authorize_request(
         return Ok((StatusCode::UNAUTHORIZED, challenge, render_page().await).into_response());
     }
     let Some(access) = access else {
-        let detail = "send \"Authorization: Bearer TOKEN\" with the content of the data directory's api-token or files-token file";
+        let detail = if is_revoked { REVOKED_TOKEN_DETAIL } else { BEARER_TOKEN_DETAIL };
         return Err(DriveError::Unauthorized(detail.to_owned()).into());
     };
     if access == Access::Files && !files_token::is_permitted(request.method(), request.uri()) {
@@ -104,7 +128,11 @@ async fn authorize_request(
         return Err(DriveError::Forbidden("requests from other web origins are not allowed".to_owned()).into());
     }
     request.extensions_mut().insert(access);
-    Ok(next.run(request).await)
+    let response = next.run(request).await;
+    Ok(match stream_token {
+        Some(token) => credentials.end_at_revocation(token, response),
+        None => response,
+    })
 }
 
 fn hash_token(token: &str) -> blake3::Hash {

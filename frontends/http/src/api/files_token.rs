@@ -45,6 +45,11 @@ const STATUS_ROUTES: [&str; 13] = [
     "/v1/volumes",
 ];
 
+/// Returns whether a monitor may send `method` to `uri`. These replies name no file, as the status can.
+pub(super) fn is_monitoring(method: &Method, uri: &Uri) -> bool {
+    ["/metrics", "/v1/drive", "/v1/openapi.json"].contains(&uri.path()) && matches!(*method, Method::GET | Method::HEAD)
+}
+
 /// Returns whether the holder of the files token may send `method` to `uri`.
 pub(super) fn is_permitted(method: &Method, uri: &Uri) -> bool {
     let is_below =

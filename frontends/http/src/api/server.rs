@@ -37,7 +37,6 @@ const CONNECTION_BUFFER_BYTES: usize = 128 << 10;
 pub struct ApiServer {
     local_listener: RetryingListener,
     tcp_listener: Option<TcpListener>,
-    tokens: Tokens,
 }
 
 struct RetryingListener(LocalListener);
@@ -62,10 +61,10 @@ impl Listener for RetryingListener {
 }
 
 impl ApiServer {
-    /// Binds the local socket of `data_directory`, and `tcp_address` for clients that present one of `tokens`.
+    /// Binds the local socket of `data_directory`, and `tcp_address`.
     ///
     /// The caller must hold the data directory's lock, because an existing socket is replaced.
-    pub async fn bind(data_directory: &Path, tcp_address: Option<SocketAddr>, tokens: Tokens) -> io::Result<Self> {
+    pub async fn bind(data_directory: &Path, tcp_address: Option<SocketAddr>) -> io::Result<Self> {
         let tcp_listener = match tcp_address {
             Some(address) => Some(TcpListener::bind(address).await.map_err(|error| add_address(error, address))?),
             None => None,
@@ -73,16 +72,18 @@ impl ApiServer {
         let local_listener = LocalListener::bind(data_directory)
             .map(RetryingListener)
             .map_err(|error| add_address(error, format_args!("api.sock in {}", data_directory.display())))?;
-        Ok(Self { local_listener, tcp_listener, tokens })
+        Ok(Self { local_listener, tcp_listener })
     }
 
     /// Serves `router` until the returned future is dropped, which also closes every connection.
-    pub async fn serve(self, router: Router) -> Infallible {
+    ///
+    /// A client of the TCP listener must present one of `tokens`.
+    pub async fn serve(self, router: Router, tokens: &Tokens) -> Infallible {
         let serve_local = accept_connections(self.local_listener, router.clone(), None);
         let Some(tcp_listener) = self.tcp_listener else { return serve_local.await };
         tokio::select! {
             never = serve_local => never,
-            never = serve_tcp(tcp_listener, &self.tokens, router) => never,
+            never = serve_tcp(tcp_listener, tokens, router) => never,
         }
     }
 }

@@ -44,6 +44,8 @@ pub trait Administration: Send + Sync {
     async fn dismiss_mass_changes(&self, peer: &str, timeout: Duration) -> DriveResult<()>;
     /// Returns the members that are not removed. A guest gets only those with whom it shares a volume.
     async fn list_members(&self) -> DriveResult<Vec<MemberInfo>>;
+    /// Returns the token with which `member` opens files on this peer's TCP listener, until that member's removal.
+    async fn derive_member_token(&self, member: &str) -> DriveResult<String>;
     /// Returns the peers that are not removed.
     async fn list_peers(&self) -> DriveResult<Vec<PeerInfo>>;
     /// Issues a ticket with which new peers join.
@@ -235,6 +237,21 @@ pub struct Problem {
     pub detail: String,
     /// What to do.
     pub remedy: String,
+}
+
+/// What a token other than a peer's API token permits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TokenScope {
+    /// The operations on files, and reading the status.
+    Files,
+    /// Reading the metrics.
+    Monitoring,
+}
+
+/// The tokens that a peer gives to the users of WebDAV and the page.
+pub trait UserTokens: Send + Sync {
+    /// Returns what `token` permits under the current roster.
+    fn find_scope(&self, token: &str) -> Option<TokenScope>;
 }
 
 /// One member.

@@ -7,7 +7,7 @@ use axum::extract::State;
 use axum::http::header;
 use axum::response::IntoResponse;
 use meshdrive_client::wire::{
-    ConnectivityList, DriveIdentity, EmptyReply, MemberList, PageQuery, PeerList, RoleChange,
+    ConnectivityList, DriveIdentity, EmptyReply, MemberList, MemberToken, PageQuery, PeerList, RoleChange,
 };
 use meshdrive_core::interface::{
     DirectoryPage, DriveSpace, Invitation, InvitationRequest, KeyRotation, PageRequest, RecoveryRequest,
@@ -90,6 +90,17 @@ pub async fn get_openapi() -> Json<OpenApi> {
 )]
 pub async fn list_members(State(backend): State<Backend>) -> ApiResult<Json<MemberList>> {
     Ok(Json(MemberList { members: backend.administration.list_members().await? }))
+}
+
+/// Get a member's token for this peer's WebDAV, page and files
+///
+/// It permits what the files token does, and ends with that member's removal. It cannot be requested with such a token.
+#[utoipa::path(
+    get, path = "/v1/member-tokens/{name}", tag = "membership", params(("name" = String, Path)),
+    responses((status = OK, description = "The token, which is the same for each call", body = MemberToken))
+)]
+pub async fn get_member_token(State(backend): State<Backend>, Name(member): Name) -> ApiResult<Json<MemberToken>> {
+    Ok(Json(MemberToken { token: backend.administration.derive_member_token(&member).await? }))
 }
 
 /// Remove a member and rotate the drive key (admin only)

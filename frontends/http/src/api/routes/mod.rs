@@ -80,6 +80,7 @@ pub(crate) fn list_routes() -> Vec<UtoipaMethodRouter<Backend>> {
         routes!(administration::render_metrics),
         routes!(administration::get_openapi),
         routes!(administration::list_members),
+        routes!(administration::get_member_token),
         routes!(administration::remove_member),
         routes!(administration::set_role),
         routes!(administration::list_peers),
