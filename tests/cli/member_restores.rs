@@ -108,6 +108,24 @@ async fn colleagues_content_in_the_members_versions_stays() -> Result<()> {
 }
 
 #[tokio::test]
+async fn file_that_was_moved_from_an_unreadable_volume_stays() -> Result<()> {
+    let (fleet, ana, ben) = launch_drive().await?;
+    let admin = User::create(Some(fleet.peers[0].data_directory.clone()))?;
+    admin.run_script("meshdrive volume create camp; meshdrive member set-role user-0 admin").await?;
+    ana.retry_script("meshdrive volume create payroll --access user-1:write").await?;
+    ben.retry_script("meshdrive ls payroll; meshdrive ls camp").await?;
+    ben.retry_script("echo pay | meshdrive put --force - payroll/pay").await?;
+    ana.retry_script("echo plan | meshdrive put --force - camp/plan").await?;
+    ana.run_script(&format!("{SAVE}; save old note; {RECORD_TIME}")).await?;
+    ben.retry_script("meshdrive cp camp/plan job/plan").await?;
+    ben.run_script(&format!("meshdrive mv payroll/pay job/pay; {SAVE}; save bad pay")).await?;
+    assert_eq!(read_tree(&ana).await?, "note:old pay:bad plan:plan");
+    assert_contains(&ana.run_script(RESTORE).await?, &["keep job/pay: it came from a directory that you cannot read"]);
+    assert_eq!(read_tree(&ana).await?, "note:old pay:pay");
+    Ok(())
+}
+
+#[tokio::test]
 async fn colleagues_save_between_the_members_saves_is_listed() -> Result<()> {
     let (_fleet, ana, ben) = launch_drive().await?;
     ana.run_script(&format!("{SAVE}; save old appended renamed restored; {RECORD_TIME}")).await?;

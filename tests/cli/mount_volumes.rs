@@ -50,6 +50,27 @@ async fn rename_across_volumes_changes_nothing_and_mv_copies() -> Result<()> {
 
 #[tokio::test]
 #[ignore = "needs FUSE"]
+async fn move_across_volumes_deletes_only_the_files_that_it_has_copied() -> Result<()> {
+    let (fleet, ana, _) = launch_mounted_drive().await?;
+    fleet.create_volume("archive", None).await?;
+    ana.retry_script("ls drive/archive").await?;
+    ana.run_script("cd drive; mkdir -p job/sub; echo 1 > job/sub/plan; : > job/empty; ln -s plan job/sub/link").await?;
+    // The steps of `mv`, with a save between its copy and its deletion.
+    let script = r#"cd drive; perl -MFile::Find -e 'rename "job", "archive/job" and die;
+        system "cp -a job archive/job && echo new > job/sub/new" and die;
+        finddepth({no_chdir => 1, wanted => sub { -d and not -l or unlink or print "$_: $!
+" }}, "job")'
+        find job archive -not -type d | LC_ALL=C sort | xargs"#;
+    let paths = "archive/job/empty archive/job/sub/link archive/job/sub/plan job/sub/new";
+    assert_eq!(ana.run_script(script).await?, format!("job/sub/new: Device or resource busy\n{paths}\n"));
+    ana.run_script("rm -r drive/job; mv drive/archive/job drive/job; test ! -e drive/archive/job").await?;
+    // The copy of even a small file names its source.
+    assert_contains(&ana.run_script("meshdrive log --json job/sub/plan").await?, &["source_file_ids"]);
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs FUSE"]
 async fn outage_of_a_site_stops_only_the_paths_beyond_its_uplink() -> Result<()> {
     let fleet = Fleet::launch_with_home(BINARY, FleetSpec::for_home(4)).await?;
     let (laptops, remote_laptop) =

@@ -1,6 +1,7 @@
 //! One version of one path.
 
 mod extended_attributes;
+mod provenance;
 
 use std::collections::BTreeSet;
 
@@ -9,6 +10,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use utoipa::ToSchema;
 
 pub use self::extended_attributes::{ExtendedAttributeError, ExtendedAttributes, MAX_EXTENDED_ATTRIBUTE_BYTES};
+pub use self::provenance::Provenance;
 use crate::ancestry::Ancestry;
 use crate::codec::{encode, hash_value};
 use crate::conflicts::Conflict;
@@ -228,6 +230,9 @@ pub struct Manifest {
     /// The newest earlier version that is the tombstone of a move or a file set, or 0. The file before it may have another name.
     #[serde(skip)]
     pub last_move_version: Version,
+    /// The logs that the file has come from, and earlier versions with its bytes.
+    #[serde(skip)]
+    pub provenance: Provenance,
 }
 
 /// An optional field of a [`Manifest`]. The list of those that are present is sealed after the other fields.
@@ -245,6 +250,7 @@ enum OptionalField {
     BootDigest([u8; 8]),
     ExtendedAttributes(Vec<(String, Bytes)>),
     LastMoveVersion(Version),
+    Provenance(Provenance),
 }
 
 /// A [`Manifest`] encrypted under one version of the drive key, and bound to its file key and version.
@@ -285,6 +291,7 @@ impl Manifest {
             (!self.extended_attributes.is_empty())
                 .then(|| OptionalField::ExtendedAttributes(self.extended_attributes.0.clone())),
             (self.last_move_version > 0).then_some(OptionalField::LastMoveVersion(self.last_move_version)),
+            (self.provenance != Provenance::default()).then(|| OptionalField::Provenance(self.provenance.clone())),
         ];
         let mut bytes = encode(&Vec::from_iter(fields.into_iter().flatten()));
         bytes.extend((bytes.len() == size_of::<RequestFingerprint>()).then_some(0));
@@ -309,6 +316,7 @@ impl Manifest {
                 OptionalField::BootDigest(digest) => self.boot_digest = Some(digest),
                 OptionalField::ExtendedAttributes(values) => self.extended_attributes.0 = values,
                 OptionalField::LastMoveVersion(version) => self.last_move_version = version,
+                OptionalField::Provenance(provenance) => self.provenance = provenance,
             }
         }
         Ok(self)

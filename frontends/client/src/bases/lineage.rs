@@ -35,6 +35,15 @@ impl Trace {
     pub fn find_content_id(&self, version: &VersionInfo) -> Option<&Option<String>> {
         self.versions.iter().find(|listed| listed.etag == version.etag).map(|listed| &listed.content_id)
     }
+
+    /// Returns the files that these versions have come from, and to which the history does not lead: those in another
+    /// volume, and those whose records are collected.
+    pub fn list_unlinked_sources(&self) -> Vec<FileId> {
+        let mut known_ids: HashSet<_> =
+            self.versions.iter().filter(|version| !version.deleted).map(|version| version.file_id).collect();
+        let source_ids = self.versions.iter().flat_map(|version| version.source_file_ids.iter().rev());
+        source_ids.copied().filter(|file_id| known_ids.insert(*file_id)).collect()
+    }
 }
 
 /// The names under which a user may have had a file.
@@ -138,6 +147,7 @@ impl Lineage<'_> {
         let (trace, directory_traces) = futures::try_join!(self.trace_entry(entry), directory_traces)?;
         let mut files = EarlierNames::from_entry(entry).files;
         files.extend(trace.versions.iter().map(|version| (version.path.clone(), Some(version.file_id))));
+        files.extend(trace.list_unlinked_sources().into_iter().map(|file_id| (entry.path.clone(), Some(file_id))));
         let paths = BTreeSet::from_iter(files.iter().map(|(path, _)| path.clone()));
         for (ancestor, trace) in ancestors.iter().zip(&directory_traces) {
             for other in BTreeSet::from_iter(trace.versions.iter().map(|version| &version.path)) {

@@ -104,7 +104,18 @@ impl VersionSource<'_> {
             return Ok(true);
         }
         let is_comparable = |info: &VersionInfo| (info.size, info.symlink) == (current.size, current.symlink);
-        let Some(other) = self.find_version(etag).await?.filter(is_comparable) else { return Ok(false) };
+        let is_listed = |info: &VersionInfo| info.same_content_etags.contains(&BaseEtag::from(etag).etag);
+        if is_listed(current) {
+            return Ok(true);
+        }
+        let other = match self.find_version(etag).await? {
+            Some(other) if is_comparable(&other) => other,
+            // Its record may be collected, and a version that was built from a directory listing lists no etags.
+            None if current.content_id.is_none() => {
+                return Ok(self.find_version(current.etag).await?.as_ref().is_some_and(is_listed));
+            }
+            _ => return Ok(false),
+        };
         // A version that was built from a directory listing has no content ID.
         let current = match current.content_id {
             None => self.find_version(current.etag).await?,

@@ -368,6 +368,9 @@ impl Planner {
                 Some(path) if path == source => {
                     format!("it has a colleague's version of {source}, which is not restored")
                 }
+                _ if source.is_root() => {
+                    "it came from a directory that you cannot read, which may lack it now".to_owned()
+                }
                 _ => format!("it was moved here from {source}, which is not restored"),
             });
             self.logs[index].set_past(version);

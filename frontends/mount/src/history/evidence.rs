@@ -73,6 +73,10 @@ impl CallerHistory {
             let has_had_name = trace.versions.iter().any(|version| get_row(version).user.get_last_etag().is_some());
             DriveResult::Ok(has_had_name || !trace.is_complete || self.has_had_replaced_directory(path).await?)
         };
+        let unlinked_etag = trace.list_unlinked_sources().iter().map(ToString::to_string).find_map(|file_id| {
+            let user = self.store.get_bases(caller.process, &file_id).qualify_etags(&file_id).user;
+            user.get_first_etag().or(user.get_last_etag()).cloned()
+        });
         match source {
             Some((version, row)) if !has_base => self.update_bases(caller, current, |bases| {
                 bases.merge_bases(row.qualify_etags(&version.file_id.to_string()), &current.file_id.to_string())
@@ -81,6 +85,12 @@ impl CallerHistory {
                 if version.content_id.is_some() && Some(&version.content_id) == trace.find_content_id(current) =>
             {
                 self.update_bases(caller, current, |bases| bases.user.record_read(&current.etag.to_string()))
+            }
+            // The source may still exist, so it can cause a conflict copy, and no refusal.
+            None if !has_base && !is_renamed_away && unlinked_etag.is_some() => {
+                self.update_bases(caller, current, |bases| {
+                    bases.user.record_possession(&unlinked_etag.unwrap_or_default())
+                })
             }
             // Which version the user has had is unknown, so it can cause a conflict copy, and no refusal.
             None if is_new_to_user && !is_renamed_away && has_had_file().await? => {

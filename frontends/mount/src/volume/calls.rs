@@ -157,10 +157,11 @@ impl Volume {
         // The steps before the move can save conflict copies, and remove an empty target.
         let get_volume_id =
             |directory| self.get_inode(directory).map(|inode| inode.get_id_for_entries().get_volume_id());
+        let source_path = self.get_child_path(parent, name)?;
         if get_volume_id(parent)? != get_volume_id(new_parent)? {
+            self.record_volume_move(thread_id, &source_path, (new_parent, new_name)).await;
             return Err(Errno::EXDEV);
         }
-        let source_path = self.get_child_path(parent, name)?;
         let is_file = self.inodes.lock().find_entry(&source_path).is_some_and(|source| !source.is_directory());
         let target_rule = match may_replace {
             false => TargetRule::Refuse,

@@ -27,7 +27,11 @@ impl Volume {
         let is_unit = inode.is_database_file() || may_be_unit_file(&inode.get_path());
         // Only a write says whether it must clear these bits.
         let has_set_id_bits = inode.state.lock().metadata.mode & (Mode::SUID | Mode::SGID).bits() != 0;
-        let origin = find_origin(&source.inode).filter(|_| !is_unit && !has_set_id_bits).ok_or(Errno::EOPNOTSUPP)?;
+        // Only a reference records the source of a move, by which a colleague's stale save is recognized.
+        let is_move = self.volume_moves.is_moving(source.opener.process, &source.inode.get_path());
+        let min_size = if is_move { 1 } else { MIN_REFERENCED_BYTES };
+        let origin =
+            find_origin(&source.inode, min_size).filter(|_| !is_unit && !has_set_id_bits).ok_or(Errno::EOPNOTSUPP)?;
         let is_continued = |draft: &Draft| {
             draft.get_size() == range.start
                 && (range.start == 0 || draft.get_unchanged_origin().is_some_and(|other| other.etag == origin.etag))
@@ -61,8 +65,8 @@ impl Volume {
     }
 }
 
-/// Returns the version that has exactly the content of `inode`, if a reference to it is worthwhile.
-fn find_origin(inode: &Inode) -> Option<Arc<VersionInfo>> {
+/// Returns the version that has exactly the content of `inode`, if it has at least `min_size` bytes.
+fn find_origin(inode: &Inode, min_size: u64) -> Option<Arc<VersionInfo>> {
     let writer_slot = inode.writer.try_read().ok()?;
-    inode.get_saved_version().filter(|saved| writer_slot.is_none() && saved.size >= MIN_REFERENCED_BYTES)
+    inode.get_saved_version().filter(|saved| writer_slot.is_none() && saved.size >= min_size)
 }

@@ -94,6 +94,7 @@ impl Volume {
         }
         let caller = self.processes.identify_caller(thread_id).await;
         self.check_read_failures(caller, &path).await?;
+        self.check_moved_file(thread_id, caller, &path).await?;
         if self.remove_part(thread_id, &path).await? {
             return Ok(());
         }

@@ -25,6 +25,7 @@ mod saving;
 mod serial_numbers;
 mod shapefiles;
 mod tree_copies;
+mod volume_moves;
 mod watching;
 mod working_directories;
 
@@ -59,6 +60,7 @@ use self::opening::Reopening;
 use self::recent_calls::RecentCalls;
 use self::shapefiles::Shapefiles;
 use self::tree_copies::TreeCopies;
+use self::volume_moves::VolumeMoves;
 pub use self::watching::MIN_CACHED_NAME_COUNT;
 use self::watching::Watch;
 use crate::UnsavedStore;
@@ -203,6 +205,7 @@ pub struct Volume {
     reopening_threads: Mutex<LruCache<u32, Reopening>>,
     pub creations: Creations,
     pub tree_copies: TreeCopies,
+    volume_moves: VolumeMoves,
     /// The database that each thread used last at each path.
     database_threads: Mutex<LruCache<(u32, DrivePath), Weak<Database>>>,
     shapefiles: Shapefiles,
@@ -250,6 +253,7 @@ impl Volume {
             reopening_threads: Mutex::new(LruCache::new(MAX_RECENT_CALLERS)),
             creations: Creations::new(),
             tree_copies: TreeCopies::new(),
+            volume_moves: VolumeMoves::new(),
             drive,
             processes,
             mount_point,

@@ -82,6 +82,12 @@ pub struct VersionInfo {
     /// The path to which this deletion moved the entry. Only a history that traces moves has it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub moved_to: Option<DrivePath>,
+    /// Up to 4 files from which moves, or copies from another volume, have brought this one. Later versions keep them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub source_file_ids: Vec<FileId>,
+    /// Up to 4 earlier versions with the same bytes, from which only moves and changes of attributes have led to this one.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub same_content_etags: Vec<Etag>,
 }
 
 /// One name in a directory.

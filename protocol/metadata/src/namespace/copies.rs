@@ -120,6 +120,12 @@ impl PendingWrite<'_> {
         let (namespace, timeout) = (self.namespace, self.options.timeout);
         let copy = namespace.copy_version(original, state, name, timeout);
         let mut copy = namespace.run_on_past_content(original, timeout, copy).await?;
+        // Within a volume, a copy is another file. Between volumes, it may be the first step of a move.
+        let [source_volume_id, volume_id] =
+            [original.file_key, state.file_key].map(|key| key.directory.get_volume_id());
+        if original.file_key != state.file_key && source_volume_id == volume_id {
+            copy.manifest.provenance = Default::default();
+        }
         // New keys give it another root object, and a repeated copy or move must still recognize the bytes.
         if original.entry.manifest.key_version < state.first_key_version
             || !namespace.roster.get_roster().have_same_keys(original.file_key.directory, state.file_key.directory)

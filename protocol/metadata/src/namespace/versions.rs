@@ -8,7 +8,7 @@ use meshdrive_core::conflicts::Conflict;
 use meshdrive_core::content::{Content, REPLICA_COUNT};
 use meshdrive_core::encryption::SecretKey;
 pub(crate) use meshdrive_core::entry::DEFAULT_DIRECTORY_MODE;
-use meshdrive_core::entry::{ContentId, Entry, EntryKind, Manifest, QUOTA_BLOCK_BYTES, RequestFingerprint};
+use meshdrive_core::entry::{ContentId, Entry, EntryKind, Manifest, Provenance, QUOTA_BLOCK_BYTES, RequestFingerprint};
 use meshdrive_core::epoch::EpochId;
 use meshdrive_core::ids::{DirectoryId, FileKey, KeyVersion, LeaseEpoch, PeerId, RequestId, Signature};
 use meshdrive_core::interface::{Attributes, BaseKind, DriveResult, Etag, FileId, FileKind, VersionInfo};
@@ -154,11 +154,33 @@ impl NewVersion {
                 base: None,
                 conflict,
                 lineage: Default::default(),
+                provenance: match source.is_file() {
+                    true => (source.manifest.provenance)
+                        .derive_successor((source.file_key, source.get_etag()), state.file_key),
+                    false => Default::default(),
+                },
                 ..source.manifest.clone()
             },
             content: PreparedContent::default(),
             saved_ns: None,
             is_repetition: false,
+        }
+    }
+
+    /// Adds what follows from the file that this version replaces. An edit of no bytes only changes attributes.
+    fn build_provenance(&self, state: &LogState) -> Provenance {
+        let (manifest, content) = (&self.manifest, &self.content);
+        let Some(replaced) = state.get_existing().filter(|it| it.is_file() && self.kind == EntryKind::File) else {
+            return manifest.provenance.clone();
+        };
+        let keeps_bytes = content.size > 0
+            && [content.kept_bytes, replaced.manifest.size] == [content.size; 2]
+            && manifest.is_symlink == replaced.manifest.is_symlink;
+        match keeps_bytes && manifest.provenance == Provenance::default() {
+            true => {
+                replaced.manifest.provenance.derive_successor((state.file_key, replaced.get_etag()), state.file_key)
+            }
+            false => manifest.provenance.inherit_sources(&replaced.manifest.provenance),
         }
     }
 
@@ -179,6 +201,9 @@ impl NewVersion {
         self.manifest.extended_attributes = attributes.extended_attributes.unwrap_or(self.manifest.extended_attributes);
         self.manifest.modified_ns = attributes.modified_ns.unwrap_or(self.manifest.modified_ns);
         self.manifest.mode = attributes.mode.unwrap_or(self.manifest.mode) & MODE_MASK;
+        if attributes.symlink.is_some_and(|is_symlink| is_symlink != self.manifest.is_symlink) {
+            self.manifest.provenance.same_content_etags.clear();
+        }
         self.manifest.is_symlink =
             attributes.symlink.unwrap_or(self.manifest.is_symlink) && self.kind == EntryKind::File;
         self
@@ -228,7 +253,7 @@ impl Namespace {
 
     /// Returns a digest that changes when a server fails, restarts, joins or leaves. It is `None` while so many servers are
     /// down that they could get all copies of a version, and fail again.
-    fn compute_boot_digest(&self) -> Option<[u8; 8]> {
+    pub(crate) fn compute_boot_digest(&self) -> Option<[u8; 8]> {
         let (roster, liveness) = (self.roster.get_roster(), &self.metadata_reader.context.liveness);
         let servers = roster.peers.iter().filter(|peer| peer.kind == PeerKind::Server);
         let boot_ids =
@@ -272,6 +297,7 @@ impl Namespace {
                     false => base.manifest.last_move_version,
                 }
             }),
+            provenance: new_version.build_provenance(state),
             boot_digest: new_version.content.content.as_ref().and_then(|_| self.compute_boot_digest()),
             content_key: new_version.content.content_key.clone(),
             saved_ns: new_version.saved_ns.unwrap_or_else(|| self.environment.runtime.get_wall_time_ns()),
@@ -377,6 +403,8 @@ impl Namespace {
             expired: false,
             moved_from: None,
             moved_to: None,
+            source_file_ids: manifest.provenance.source_keys.iter().copied().map(FileId).collect(),
+            same_content_etags: manifest.provenance.same_content_etags.clone(),
         }
     }
 

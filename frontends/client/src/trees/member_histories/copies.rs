@@ -2,10 +2,13 @@
 //!
 //! Those are the conflict copies of colleagues' versions, and the moves by a copy and a deletion, as between volumes.
 
+use std::collections::hash_map::Entry;
 use std::collections::{HashMap, HashSet};
 
 use futures::{StreamExt, TryStreamExt, stream};
-use meshdrive_core::interface::{ChangeFilter, Drive, DriveError, DriveResult, FileKind, ReadOptions, VersionInfo};
+use meshdrive_core::interface::{
+    ChangeFilter, Drive, DriveError, DriveResult, FileId, FileKind, ReadOptions, VersionInfo,
+};
 use meshdrive_core::path::DrivePath;
 
 use super::{LogHistory, MAX_CONCURRENT_HISTORIES};
@@ -131,7 +134,7 @@ pub(super) async fn trace_copies(
         by_name.entry((get_stamp(version), get_name(version).map(str::to_owned))).or_default().push(version);
         by_stamp.entry(get_stamp(version)).or_default().push(version);
     }
-    for LogHistory { past, run, copy_sources, .. } in logs {
+    for LogHistory { past, run, copy_sources, .. } in &mut *logs {
         let mut has_base = past.is_some();
         for version in run {
             let is_creation = !std::mem::replace(&mut has_base, !version.deleted);
@@ -161,6 +164,35 @@ pub(super) async fn trace_copies(
             if let Some(sources) = matches.into_iter().flatten().map(select_sources).find(|it| !it.is_empty()) {
                 version.moved_from = Some(sources[0].path.clone());
                 copy_sources.push((version.clone(), sources));
+            }
+        }
+    }
+    trace_unreadable_sources(drive, logs, options).await
+}
+
+/// Gives the root as `moved_from` to each untraced copy from another volume whose source this peer cannot find. The member
+/// may have deleted that source.
+async fn trace_unreadable_sources(drive: &dyn Drive, logs: &mut [LogHistory], options: ReadOptions) -> DriveResult<()> {
+    let mut is_readable = HashMap::new();
+    for LogHistory { past, run, .. } in logs {
+        let mut inherited_ids = past.iter().flat_map(|past| past.source_file_ids.clone()).collect();
+        for version in run {
+            let inherited_ids: Vec<_> = std::mem::replace(&mut inherited_ids, version.source_file_ids.clone());
+            let get_volume_id = |file_id: &FileId| file_id.get_directory().get_volume_id();
+            let source_id = version.source_file_ids.iter().rfind(|id| !inherited_ids.contains(id)).copied();
+            let Some(source_id) = source_id
+                .filter(|id| version.moved_from.is_none() && get_volume_id(id) != get_volume_id(&version.file_id))
+            else {
+                continue;
+            };
+            if let Entry::Vacant(entry) = is_readable.entry(source_id.get_directory()) {
+                entry.insert(match drive.locate_file(source_id, options.timeout).await {
+                    Err(DriveError::Forbidden(_) | DriveError::NotFound { .. }) => false,
+                    result => result.map(|_| true)?,
+                });
+            }
+            if !is_readable[&source_id.get_directory()] {
+                version.moved_from = Some(DrivePath::ROOT);
             }
         }
     }
