@@ -90,6 +90,21 @@ pub async fn list_conflict_copies(drive: &TestDrive) -> Vec<String> {
 }
 
 #[tokio::test]
+async fn etag_that_davfs2_fetches_for_a_write_is_no_base_of_the_user() {
+    let drive = TestDrive::start_fleet().await;
+    let client = drive.create_client("davfs2/1.6.1 neon/0.32.5");
+    for (name, content) in [("current", "first\nsecond\nedit\n"), ("stale", "first\nedit\n")] {
+        let read_request = format!("GET {name}");
+        drive.append_as_colleague(name, "first\n").await;
+        client.expect_status(200, &read_request, &[], "").await;
+        let etag = drive.append_as_colleague(name, "second\n").await;
+        client.expect_status(200, &read_request, &[], "").await;
+        client.expect_status(204, &format!("PUT {name}"), &[("if-match", &etag)], content).await;
+    }
+    assert_eq!(list_conflict_copies(&drive).await, ["stale (version 2 by ops)"]);
+}
+
+#[tokio::test]
 async fn indexer_behind_the_same_client_does_not_hide_a_conflict_even_under_a_lock() {
     let drive = TestDrive::start_fleet().await;
     let system = drive.create_client(FILE_SYSTEM_USER_AGENT);

@@ -39,6 +39,8 @@ pub(crate) struct Client {
     /// Those of the user and of the program in rows without a file ID.
     version_2_ids: [[u8; 9]; 2],
     pub(crate) is_rclone: bool,
+    /// Whether it fetches the newest etag when a file is opened for writing, so that `If-Match` names no base of the user.
+    pub(crate) refreshes_etags: bool,
 }
 
 impl Client {
@@ -58,6 +60,7 @@ impl Client {
                 truncate_hash(hash_value("webdav program", &(name, &user_name))),
             ],
             is_rclone: name == b"rclone",
+            refreshes_etags: name == b"davfs2",
         }
     }
 

@@ -98,7 +98,7 @@ impl WebDav {
         source: Option<&DrivePath>,
     ) -> DriveResult<Evidence> {
         if target.is_etag_asserted {
-            return Ok(Evidence::for_named_base());
+            return self.gather_asserted_evidence(request, target).await;
         }
         self.check_other_parts(request, target).await?;
         let mut known = self.load_traced_bases(request, target).await?;
@@ -141,6 +141,18 @@ impl WebDav {
             evidence.add_doubt(Evidence::new(current.clone(), self.find_unrecorded_base(&known, current).await?));
         }
         Ok(evidence)
+    }
+
+    /// Describes a save whose condition names the etag of `target`. A client that fetches that etag by itself uploads after
+    /// `close` has returned, so a stale edit leaves a conflict copy and is not refused.
+    async fn gather_asserted_evidence(&self, request: &DavRequest, target: &Resource) -> DriveResult<Evidence> {
+        let Some(current) = target.info.as_ref().filter(|_| request.client.refreshes_etags) else {
+            return Ok(Evidence::for_named_base());
+        };
+        let mut bases = self.load_traced_bases(request, target).await?.bases;
+        self.add_distant_base(request, current, &mut bases).await?;
+        let evidence = bases.gather_evidence(&*self.drive, &target.path, Some(current), DEFAULT_TIMEOUT).await?;
+        Ok(Evidence { is_refusable: false, ..evidence })
     }
 
     /// A version that the user has removed with its directory lacks no colleague's change, if the user has also saved the
