@@ -29,3 +29,10 @@ After a recovery of their shard, laptops mispredict the IDs of older directories
 **Open.** In a closed volume without a trusted server, only `recover` of a home repairs directories. An empty directory whose last name is taken gets none.
 
 **Tests.** `directory_has_one_name_whichever_records_of_its_moves_have_left`, `directories_that_contain_each_other_get_a_path`, `new_directory_does_not_get_the_id_of_one_whose_creation_is_lost`.
+
+## Two names while too few servers are left
+
+`cases/recover_leaves_directory_under_two_names.py` still showed two names, in 4 of 6 model-run runs, and for as long as it waited. The servers' logs gave the cause: only 2 of them survive there,
+so each repair fails with "saving needs 3 servers besides this peer". They repeat it every second. Every other write, a deletion too, fails in the same way.
+
+A change that made `recover` wait for the repair of hash shards was dropped, since it would never end with so few servers. Letting the repair commit with fewer copies would need an exception in three checks of the proposer.
