@@ -3,7 +3,7 @@
 use anyhow::{Context, Result, bail};
 use clap::Args;
 use meshdrive_client::retry_write;
-use meshdrive_client::trees::CopyOptions;
+use meshdrive_client::trees::{CopyOptions, DatabaseMove};
 use meshdrive_core::interface::{Drive, DriveError, FileKind, MoveRequest, VersionInfo, WriteOptions};
 use meshdrive_core::path::DrivePath;
 
@@ -124,7 +124,16 @@ async fn move_version(session: &Session, arguments: &MoveArguments, source: Vers
     };
     let bases = session.open_base_versions().await?;
     let options = WriteOptions { timeout: session.timeout, ..WriteOptions::default() };
-    let result = retry_write(options, |options| session.drive.move_entry(request.clone(), options)).await;
+    let plan = DatabaseMove::plan_move(&session.drive, &source, &request.to, session.timeout).await;
+    let result = match plan.context(from.clone())? {
+        Some(plan) => match plan.find_replaced_path().filter(|_| !force) {
+            Some(path) => {
+                bail!(DriveError::PathConflict(format!("{path} exists: add --force to replace or delete it")))
+            }
+            None => plan.commit_move(&session.drive, &request, options, &|path| session.get_lease_epoch(path)).await,
+        },
+        None => retry_write(options, |options| session.drive.move_entry(request.clone(), options)).await,
+    };
     if let Err(DriveError::CrossesVolumes(_)) = result {
         return Ok(MoveOutcome::CrossesVolumes(request.to));
     }

@@ -76,6 +76,45 @@ async fn cp_goes_on_after_a_failed_entry_and_skips_equal_bytes() -> Result<()> {
 }
 
 #[tokio::test]
+async fn mv_within_a_volume_takes_the_log_of_a_database_and_deletes_that_of_the_replaced_one() -> Result<()> {
+    let (_fleet, ana, _) = launch_drive().await?;
+    ana.run_script(&format!(
+        "{FUNCTIONS}; mkdir job; cd job; for name in a b; do write_database $name $name; write_log $name $name; done
+         write_database closed closed; write_log orphan orphan; echo notes | tee field field-journal a-journal
+         meshdrive put -r . job; meshdrive mv job/field job/text; meshdrive mv job/a job/c"
+    ))
+    .await?;
+    let other_names = "field-journal orphan-wal text";
+    assert_eq!(list_files(&ana, "job").await?, format!("a-journal b b-wal c c-wal closed {other_names}\n"));
+    for name in ["b", "orphan"] {
+        let error = ana.run_failing_script(&format!("meshdrive mv job/closed job/{name}"), 3).await?;
+        assert_contains(&error, &[&format!("job/{name}-wal exists"), "--force"]);
+    }
+    let log = ana.run_script("meshdrive mv --force job/c job/b >&2; meshdrive cat job/b-wal | tail -c 1").await?;
+    assert_eq!(log, "a");
+    ana.run_script("meshdrive mv --force job/closed job/b").await?;
+    assert_eq!(list_files(&ana, "job").await?, format!("a-journal b {other_names}\n"));
+    assert_contains(&ana.run_script("meshdrive log job/b").await?, &["job/closed"]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn sync_excludes_all_parts_of_an_excluded_unit() -> Result<()> {
+    let (_fleet, ana, ben) = launch_drive().await?;
+    let sync = "meshdrive sync --once work job --exclude db --exclude roads.dbf --exclude field > log";
+    ana.run_script(&format!(
+        "{FUNCTIONS}; mkdir work; cd work; write_database db 1; write_log db 1; write_parts roads 1 shp shx dbf
+         echo notes | tee field field-journal; cd ..; {sync}"
+    ))
+    .await?;
+    assert_eq!(list_files(&ana, "job").await?, "field-journal\n");
+    ana.run_script("meshdrive put -r work/db work/db-wal work/roads.* job/").await?;
+    ben.retry_script("meshdrive cat job/db; meshdrive cat job/roads.shp").await?;
+    assert_eq!(ben.run_script(&format!("{sync}; ls work")).await?, "field-journal\n");
+    Ok(())
+}
+
+#[tokio::test]
 async fn mv_between_volumes_takes_all_parts_of_a_unit() -> Result<()> {
     let (fleet, ana, _) = launch_drive().await?;
     fleet.create_volume("camp", None).await?;
