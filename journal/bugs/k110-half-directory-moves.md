@@ -34,5 +34,6 @@ After a recovery of their shard, laptops mispredict the IDs of older directories
 
 `cases/recover_leaves_directory_under_two_names.py` still showed two names, in 4 of 6 model-run runs, and for as long as it waited. The servers' logs gave the cause: only 2 of them survive there,
 so each repair fails with "saving needs 3 servers besides this peer". They repeat it every second. Every other write, a deletion too, fails in the same way.
+In one run that then added 3 servers, the directory had one name about 0.1 s after the first write succeeded. A deletion in that interval could still reach the files of both names.
 
 A change that made `recover` wait for the repair of hash shards was dropped, since it would never end with so few servers. Letting the repair commit with fewer copies would need an exception in three checks of the proposer.
