@@ -130,6 +130,7 @@ impl Repair {
         };
         if let Some(last_slot) = open_references.iter().filter_map(|evaluated| find_due_slot(evaluated)).max() {
             self.check_not_undone(file_key, &open_references)?;
+            self.check_caught_up(log)?;
             for slot in last_slot.saturating_sub(RECEIPT_SLOT_COUNT - 1)..=last_slot {
                 self.consensus.proposer.fill_slot(log, slot, STEP_TIMEOUT).await?;
             }
@@ -147,6 +148,7 @@ impl Repair {
         if expired_references.is_empty() && open_references.iter().all(|evaluated| is_waiting(&evaluated.state)) {
             return Ok(());
         }
+        self.check_caught_up(log)?;
         let start_time = self.environment.get_time();
         let head = self.consensus.reader.read_latest(log, STEP_TIMEOUT).await?.head;
         let read_duration = self.environment.get_time() - start_time;
@@ -173,6 +175,16 @@ impl Repair {
             return Ok(());
         }
         self.expire_versions(file_key, head, references, is_log_busy).await
+    }
+
+    /// Fails if this server is an acceptor of `log` that is catching up. The shard then probably has no quorum, and the pass
+    /// would wait for a timeout on each of its files.
+    fn check_caught_up(&self, log: LogId) -> Result<(), ConsensusError> {
+        let shard = self.roster.get_roster().get_log_shard(log);
+        match self.consensus.recovery.is_catching_up(shard) {
+            true => Err(ConsensusError::Unavailable(format!("shard {shard} is catching up"))),
+            false => Ok(()),
+        }
     }
 
     /// `head` comes from a quorum read that began after the replica reference was read, and the history is searched up

@@ -170,10 +170,18 @@ impl Repair {
         let lost_count = lost_count.max(self.missing_shares.lock().lost_files.len() as u64);
         let lost_file_count = (lost_files.view.as_ref() == Some(&view)).then_some(lost_count);
         drop(lost_files);
+        let get_report = |pass: &CompletedPass| {
+            // A server that has returned since may have the missing copies. The pass is then not current either.
+            let has_returned =
+                |server| pass.view.get_boot_id(server).is_none() && pass.view.servers.contains_key(&server);
+            let is_obsolete = view.iterate_live_servers().any(has_returned);
+            let under_replicated_count = if is_obsolete { 0 } else { pass.report.under_replicated_count };
+            PassReport { under_replicated_count, ..pass.report.clone() }
+        };
         ServerReport {
             lost_file_count,
             unstarted_servers: self.list_unstarted_servers(&view),
-            last_pass: last_pass.as_ref().map(|pass| pass.report.clone()).unwrap_or_default(),
+            last_pass: last_pass.as_ref().map(get_report).unwrap_or_default(),
             is_current: last_pass.as_ref().is_some_and(is_current),
             pending_reference_count: self.replica_reports.pending_reference_count.load(Ordering::Relaxed),
             is_catching_up: !is_verified || !self.consensus.recovery.list_catching_up_shards().is_empty(),

@@ -1,5 +1,6 @@
 //! Records the outcome of an intent in its own log, so that readers need no other log.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,9 +9,10 @@ use futures::{StreamExt, stream};
 use meshdrive_consensus::paxos::{CommitRequest, Draft, LeaseClaim, QueueWait, Step};
 use meshdrive_core::codec::encode;
 use meshdrive_core::environment::{Table, wait_until};
-use meshdrive_core::ids::{FileKey, RequestId, Slot};
+use meshdrive_core::ids::{FileKey, RequestId, ShardId, Slot};
 use meshdrive_core::interface::{DEFAULT_TIMEOUT, WriteOptions};
 use meshdrive_core::record::LogId;
+use parking_lot::Mutex;
 
 use crate::namespace::Namespace;
 
@@ -18,9 +20,9 @@ use crate::namespace::Namespace;
 const INTENTS: Table = Table(71);
 /// A writer's next record in the same log settles the intent too, and an earlier no-op would delay that record.
 const WRITER_DELAY: Duration = Duration::from_secs(1);
-/// How long the servers leave an intent to its writer. It grows with the server's position in the roster.
+/// How long the servers leave an intent to its writer. Each further acceptor waits `ACCEPTOR_STAGGER` longer.
 const SERVER_DELAY: Duration = Duration::from_secs(5);
-const SERVER_STAGGER: Duration = Duration::from_millis(250);
+const ACCEPTOR_STAGGER: Duration = Duration::from_millis(250);
 /// The most intents in one pass of a server, and the most that it settles at once.
 const MAX_PASS_LENGTH: usize = 1 << 16;
 const MAX_CONCURRENT_SETTLEMENTS: usize = 32;
@@ -84,18 +86,40 @@ impl Namespace {
         self.roster.get_roster().iterate_servers().position(|server| server.id == self.environment.peer_id)
     }
 
+    /// Returns this server's index among the acceptors of `shard`, unless it is none of them.
+    fn find_acceptor_index(&self, shard: ShardId) -> Option<usize> {
+        self.roster.get_roster().get_shard(shard)?.get_acceptor_set().find_index(self.environment.peer_id)
+    }
+
+    /// Only the acceptors of an intent settle it, one after another. Other servers keep its row, since they may replace one.
     async fn settle_left_intents(self: Arc<Self>, additions: Arc<Event>) {
-        let list_rows = || self.environment.database.scan_prefix(INTENTS, &[], None, MAX_PASS_LENGTH);
+        let database = &self.environment.database;
+        let list_rows = || database.scan_prefix::<Row>(INTENTS, &[], None, MAX_PASS_LENGTH);
         loop {
             let rows = wait_until(&additions, || Some(list_rows()).filter(|rows| !rows.is_empty())).await;
-            self.environment.sleep(SERVER_DELAY + SERVER_STAGGER * self.find_server_index().unwrap_or(0) as u32).await;
-            stream::iter(rows)
-                .for_each_concurrent(MAX_CONCURRENT_SETTLEMENTS, |(key, row)| self.settle_row(key, row))
-                .await;
+            self.environment.sleep(SERVER_DELAY).await;
+            let mut rows_by_index = BTreeMap::<usize, Vec<_>>::new();
+            for (key, row @ (file_key, slot, _)) in rows {
+                let shard = self.roster.get_roster().get_directory_shard(file_key.directory);
+                if self.heads.get_slot(LogId::File(file_key)) > slot {
+                    database.delete_value(INTENTS, key);
+                } else if let Some(index) = self.find_acceptor_index(shard) {
+                    rows_by_index.entry(index).or_default().push((shard, key, row));
+                }
+            }
+            let (start_time, failed_shards) = (self.environment.get_time(), Mutex::default());
+            for (index, rows) in rows_by_index {
+                let due_time = start_time + ACCEPTOR_STAGGER * index as u32;
+                self.environment.sleep(self.environment.get_remaining_time(due_time)).await;
+                let settle_row = |(shard, key, row)| self.settle_row(shard, key, row, &failed_shards);
+                stream::iter(rows).for_each_concurrent(MAX_CONCURRENT_SETTLEMENTS, settle_row).await;
+            }
         }
     }
 
-    async fn settle_row(&self, key: Vec<u8>, (file_key, slot, pass_count): Row) {
+    /// It leaves the row to the next pass if `shard` probably has no quorum, as during a restart.
+    async fn settle_row(&self, shard: ShardId, key: Vec<u8>, row: Row, failed_shards: &Mutex<BTreeSet<ShardId>>) {
+        let (file_key, slot, pass_count) = row;
         let (log, database) = (LogId::File(file_key), &self.environment.database);
         let head = self.heads.get_head(log).filter(|head| head.slot == slot);
         // A no-op would abort a transaction whose primary may be waiting for a slow upload.
@@ -105,9 +129,13 @@ impl Namespace {
         if is_open && pass_count < MAX_OPEN_PASSES {
             database.put_value(INTENTS, key, &(file_key, slot, pass_count + 1));
         } else if self.check_reachable(file_key).is_ok()
-            && self.consensus.proposer.fill_slot(log, slot + 1, DEFAULT_TIMEOUT).await.is_ok()
+            && !self.consensus.recovery.is_catching_up(shard)
+            && !failed_shards.lock().contains(&shard)
         {
-            database.delete_value(INTENTS, key);
+            match self.consensus.proposer.fill_slot(log, slot + 1, DEFAULT_TIMEOUT).await {
+                Ok(()) => database.delete_value(INTENTS, key),
+                Err(_) => _ = failed_shards.lock().insert(shard),
+            }
         }
     }
 }

@@ -38,7 +38,12 @@ impl Recovery {
             let (roster, now) = (self.roster.get_roster(), self.environment.get_time());
             for (log, slot) in roster.iterate_shards().flat_map(|(shard, _)| self.maintain_shard(shard, now)) {
                 let mut running = completions.lock();
-                if running.len() < MAX_COMPLETION_TASKS && running.insert((log, slot)) {
+                // In a congested drive most overdue slots are only queued.
+                if running.len() < MAX_COMPLETION_TASKS
+                    && !running.contains(&(log, slot))
+                    && self.environment.retry_budget.try_acquire(now)
+                {
+                    running.insert((log, slot));
                     let (this, completions) = (self.clone(), completions.clone());
                     self.environment.spawn(async move {
                         if let Err(cause) = this.proposer.fill_slot(log, slot, STEP_TIMEOUT * 2).await {
@@ -53,9 +58,11 @@ impl Recovery {
 
     /// Frees what `shard` no longer needs, and returns its slots that are overdue.
     fn maintain_shard(&self, shard: ShardId, now: MonotonicTime) -> Vec<(LogId, Slot)> {
+        // A catch-up ends as soon as the shard has a quorum, and no reader sees this acceptor's votes until then.
+        let is_catching_up = self.is_catching_up(shard);
         let (mut state, roster) = self.acceptor.lock_shard(shard);
         state.promises.evict_entries(now);
-        if !self.logs.heads.is_current(shard) {
+        if is_catching_up || !self.logs.heads.is_current(shard) {
             return Vec::new();
         }
         let peer_id = self.environment.peer_id;
