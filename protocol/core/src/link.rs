@@ -11,7 +11,7 @@ use crate::entry::{Entry, EntryKind};
 use crate::epoch::EpochId;
 use crate::ids::{DirectoryId, FileKey, ShardId, Slot, Version};
 pub use crate::record::{Grants, LinkState};
-use crate::record::{Record, RecordKind};
+use crate::record::{Intent, Record, RecordKind};
 use crate::roster::Roster;
 use crate::volumes::Scope;
 
@@ -126,6 +126,15 @@ impl LinkState {
                 && record.get_link_target().is_some()
                 && grants.extends(&self.grants)
                 && [self.min_claim_slot, record.slot, record.slot + 1].contains(min_claim_slot)
+    }
+}
+
+impl Intent {
+    /// Returns whether `head`, of the primary log, proves without the deciding record that this parent intent is aborted.
+    ///
+    /// A log with at most one version shows the only entry that has ever taken effect in it.
+    pub fn is_aborted_by(&self, head: &Record) -> bool {
+        self.parent.is_some() && head.slot > self.primary_slot && head.get_version() <= 1 && !self.is_committed_by(head)
     }
 }
 

@@ -26,6 +26,7 @@ mod medium_files;
 mod message_counts;
 mod moved_directories;
 mod namespace;
+mod new_directories;
 mod orphans;
 mod partial_moves;
 mod pins;

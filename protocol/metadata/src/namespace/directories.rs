@@ -15,7 +15,7 @@ use tokio::sync::Mutex;
 use crate::gossip::ReadPolicy;
 use crate::namespace::errors::build_conflict;
 use crate::namespace::reads::MAX_PAGE_LENGTH;
-use crate::namespace::resolution::{Component, Directory, Location};
+use crate::namespace::resolution::Location;
 use crate::namespace::writes::operations::Operation;
 use crate::namespace::{BaseRule, FileVersion, LogState, Namespace, PendingWrite, WriteStep};
 
@@ -66,32 +66,6 @@ impl Namespace {
             Ok(self.describe_version(&write.location.parent, &write.commit_directory(Consistency::Latest).await?))
         })
         .await
-    }
-
-    /// Resolves the directory at `path` on behalf of a write below it, with one commit after another for the missing components.
-    pub(crate) async fn create_directories_in_order(
-        &self,
-        path: &DrivePath,
-        timeout: Duration,
-    ) -> DriveResult<Directory> {
-        let mut directory = Directory::ROOT;
-        for name in path.iterate_names() {
-            let location = self.locate_child(&directory, name)?;
-            let options = WriteOptions { timeout, ..WriteOptions::default() };
-            let version =
-                match self.begin_write_at(location.clone(), BaseRule::Optional, options).ensure_directory().await {
-                    // The write below this directory has not been proposed, so its outcome is known.
-                    Err(DriveError::OutcomeUnknown) => Err(DriveError::Unavailable(format!(
-                        "no quorum confirmed the directory {:?}",
-                        location.path.as_str()
-                    ))),
-                    result => result,
-                }?;
-            let component = Component { location, version: Some(version) };
-            directory =
-                component.enter_directory().ok_or_else(|| build_conflict(&component.location.path, "has no ID"))?;
-        }
-        Ok(directory)
     }
 
     /// Removes the empty directory at `path`. If a file is created in it meanwhile, the directory reappears.
@@ -192,7 +166,8 @@ impl PendingWrite<'_> {
         Ok(is_empty?.then_some(directory_id))
     }
 
-    async fn ensure_directory(&self) -> DriveResult<FileVersion> {
+    /// Returns the directory at this location on behalf of a write below it, after creating it if there is none.
+    pub(crate) async fn ensure_directory(&self) -> DriveResult<FileVersion> {
         if let Some(version) = self.find_local_directory().await? {
             return Ok(version);
         }
@@ -217,7 +192,14 @@ impl PendingWrite<'_> {
                 }
             }
         });
-        select(Box::pin(self.commit_directory(Consistency::Local)), other_creation).await.factor_first().0
+        match select(Box::pin(self.commit_directory(Consistency::Local)), other_creation).await.factor_first().0 {
+            // The write below this directory has not been proposed, so its outcome is known.
+            Err(DriveError::OutcomeUnknown) => Err(DriveError::Unavailable(format!(
+                "no quorum confirmed the directory {:?}",
+                self.location.path.as_str()
+            ))),
+            result => result,
+        }
     }
 
     pub(crate) async fn find_local_directory(&self) -> DriveResult<Option<FileVersion>> {

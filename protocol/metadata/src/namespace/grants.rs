@@ -7,12 +7,12 @@ use std::time::Duration;
 
 use event_listener::Event;
 use futures::future::{Either, select};
-use meshdrive_consensus::paxos::{BuildContext, Draft};
+use meshdrive_consensus::paxos::{BuildContext, CommitError, Draft, QueueWait, Step};
 use meshdrive_core::certificate::CertifiedRecord;
 use meshdrive_core::environment::wait_until;
 use meshdrive_core::ids::{DirectoryId, FileKey, ShardId, Slot};
 use meshdrive_core::interface::DEFAULT_TIMEOUT;
-use meshdrive_core::link::{LinkChange, get_link_target};
+use meshdrive_core::link::{LinkChange, MAX_LINK_CLAIMS, get_link_target};
 use meshdrive_core::record::{LogId, Record};
 use meshdrive_core::volumes::Scope;
 use parking_lot::Mutex;
@@ -40,9 +40,13 @@ fn lacks_grant(head: &Record, shards: &BTreeSet<ShardId>) -> bool {
 
 impl Namespace {
     /// Lets the writes in `directory` claim the links in `logs`, which lead to it. That of a volume needs no claim.
-    pub(crate) fn request_grants(&self, logs: impl IntoIterator<Item = FileKey>, directory: DirectoryId) {
+    pub(crate) fn request_grants(&self, logs: impl ExactSizeIterator<Item = FileKey>, directory: DirectoryId) {
+        if logs.len() > MAX_LINK_CLAIMS {
+            // No write claims a deeper path.
+            return;
+        }
         let shard = self.roster.get_roster().get_directory_shard(directory);
-        let logs = logs.into_iter().skip(usize::from(directory.get_volume_id().is_some()));
+        let logs = logs.skip(usize::from(directory.get_volume_id().is_some()));
         for file_key in logs.filter(|_| self.consensus.proposer.can_attest(shard)) {
             if self.heads.get_head(LogId::File(file_key)).is_none_or(|head| !lacks_grant(&head, &[shard].into())) {
                 continue;
@@ -100,22 +104,26 @@ impl Namespace {
         }
         let build_draft = |context: &BuildContext| {
             let is_directory = get_link_target(context.entry.as_ref()).is_some();
-            context.head.as_ref().filter(|head| is_directory && is_needed(head)).ok_or(())?;
+            context.head.as_ref().filter(|head| is_directory && is_needed(head))?;
             // Otherwise the grants of a directory in which many peers create subdirectories would occupy its log, and its
             // move would wait behind them.
             let is_contended = context.attempt > 0;
             let all_shards = context.roster.iterate_scope_shards(Scope::HashShards);
-            Ok::<_, ()>(Draft::Link(LinkChange::Grant(if is_contended {
-                all_shards.collect()
-            } else {
-                shards.clone()
-            })))
+            Some(Draft::Link(LinkChange::Grant(if is_contended { all_shards.collect() } else { shards.clone() })))
         };
-        // A refusal would take a ballot, and so delay the log's other writers.
+        // The commit is dropped instead of refused. A refusal would take a ballot, and so delay the log's other writers.
+        let commit = pin!(async {
+            let request = self.build_link_request(file_key, DEFAULT_TIMEOUT);
+            let mut commit = self.consensus.proposer.begin_commit(request, QueueWait::WhileProgressing).await?;
+            while let Step::Build(context) = commit.prepare().await?
+                && let Some(draft) = build_draft(&context)
+            {
+                commit.propose(Ok(draft)).await?;
+            }
+            Ok::<_, CommitError<()>>(())
+        });
         let is_superseded = || read_head().filter(|head| head.writer != self.environment.peer_id && !is_needed(head));
         let supersession = pin!(wait_until(self.metadata_reader.signals.get_signal(file_key), is_superseded));
-        let commit =
-            pin!(self.consensus.proposer.commit_with(self.build_link_request(file_key, DEFAULT_TIMEOUT), build_draft));
         if let Either::Left((Err(error), _)) = select(commit, supersession).await {
             tracing::debug!(%file_key, ?error, "a later write below the directory asks for its grant again");
         }

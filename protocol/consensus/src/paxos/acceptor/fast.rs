@@ -6,7 +6,7 @@
 use meshdrive_core::certificate::IncarnationVector;
 use meshdrive_core::content::{ContentSource, HoldError};
 use meshdrive_core::ids::{Ballot, PeerId, RecordHash};
-use meshdrive_core::record::{LogId, Record};
+use meshdrive_core::record::{Intent, LogId, Record, SignedRecord};
 use meshdrive_core::roster::Roster;
 
 use super::{Acceptor, AdmittedShard};
@@ -31,7 +31,10 @@ impl Acceptor {
         self.check_contention(sender, &request)?;
         let mut vote = Vote { ballot: Ballot::get_fast(generation), proposal };
         let Some((record_hash, vote_incarnations)) = self.cast_fast_vote(sender, &request, &mut vote).await? else {
-            return self.handle_prepare(sender, request).await;
+            return match self.report_rival_vote(&request, &vote)? {
+                Some(answer) => Ok(answer),
+                None => self.handle_prepare(sender, request).await,
+            };
         };
         // The vote may complete a certificate, so its answer does not wait for an exclusive period.
         let promise = self.try_promise(&request).ok().flatten();
@@ -47,6 +50,24 @@ impl Acceptor {
             (view.signed_vote, view.omits_requested_vote) = (Some(signed), true);
         }
         Ok((incarnations, view))
+    }
+
+    /// Answers without a promise if the slot of `vote` has a vote for another peer's record.
+    ///
+    /// The ballots of all losers would otherwise take turns, ahead of the one that resolves the slot.
+    fn report_rival_vote(
+        &self,
+        request: &Envelope<Prepare>,
+        vote: &Vote,
+    ) -> Result<Option<(IncarnationVector, LogView)>, Rejection> {
+        let shard = self.admit_request(request, RequiredState::Active)?;
+        let earlier = shard.state.votes.get_vote(vote.get_position());
+        if earlier.is_none_or(|earlier| earlier.proposal.record.writer == vote.proposal.record.writer) {
+            return Ok(None);
+        }
+        let (view, _) = self.read_view(&shard, &request.body.read)?;
+        let has_attested = self.can_attest_links(&shard, request);
+        Ok(Some((shard.incarnations, LogView { has_attested, ..view })))
     }
 
     /// Writes `vote`, without a sync, if the rules allow it.
@@ -115,10 +136,18 @@ impl Acceptor {
         let Some(head) = head.filter(|_| is_free) else { return is_free };
         let mut request_ids = list_request_ids(record);
         request_ids.extend(record.get_parent_intent().map(|intent| intent.entry.request_id));
+        // A write that takes the version of the parent intent at the head is valid only if that intent is aborted.
+        let is_aborted_head = |found: &SignedRecord| {
+            let replaces_version = |intent: &Intent| record.get_version() == intent.entry.version;
+            found.slot == head.slot
+                && head.get_parent_intent().is_some_and(replaces_version)
+                && record.get_intent().is_none()
+                && record.list_new_entries().len() == 1
+        };
         // Only under the same horizon has the writer checked that no earlier record of its call is collected.
         let is_new_request = shard.roster.get_log_checkpoints(record.log).get_last() <= record.roster_version
             && self.history.is_complete(&head)
-            && self.find_requests(&head.signed, &request_ids).is_empty();
+            && self.find_requests(&head.signed, &request_ids).iter().all(is_aborted_head);
         // A takeover needs the timers of a quorum.
         let continues_live_lease =
             || record.lease_epoch == head.lease_epoch && !self.get_lease_remaining(shard, &head).is_zero();

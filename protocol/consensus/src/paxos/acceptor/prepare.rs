@@ -161,7 +161,7 @@ impl Acceptor {
     ///
     /// A record moves from the votes to the head and then to the history, also during this call. Reading them in that
     /// order cannot miss it.
-    fn read_view(
+    pub(super) fn read_view(
         &self,
         shard: &AdmittedShard,
         read: &ReadLog,

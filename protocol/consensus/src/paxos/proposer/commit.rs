@@ -9,6 +9,7 @@ use std::sync::{Arc, OnceLock};
 
 use futures::future::{Either, select};
 use futures::{StreamExt, stream};
+use meshdrive_core::certificate::CertifiedRecord;
 use meshdrive_core::entry::Entry;
 use meshdrive_core::environment::{MonotonicTime, wait_until};
 use meshdrive_core::ids::{KeyVersion, RequestId, RosterVersion, Slot, Version};
@@ -22,7 +23,7 @@ use super::locks::{BuildGuard, LogLock, QueueWait};
 use super::prepare::{Prepared, Purpose};
 use crate::paxos::client::STEP_TIMEOUT;
 use crate::paxos::messages::{Proposal, Rejection};
-use crate::paxos::reader::QuorumView;
+use crate::paxos::reader::{LogBounds, QuorumView};
 use crate::paxos::retry::{MAX_TIMEOUT, Retry};
 use crate::paxos::{BuildContext, CommitError, CommitRequest, Committed, ConsensusError, Draft, LeaseClaim, Step};
 
@@ -79,6 +80,7 @@ impl Proposer {
             is_contended: false,
             links: Vec::new(),
             attested_slot: None,
+            observed_bounds: None,
             departure: Departure::default(),
             proposer: self,
             request,
@@ -136,6 +138,8 @@ pub struct Commit<'a> {
     links: Vec<LinkClaim>,
     /// See [`Self::get_attested_slot`].
     attested_slot: Option<Slot>,
+    /// See [`Self::get_observed_bounds`].
+    observed_bounds: Option<LogBounds>,
     departure: Departure,
     retry: Retry<'a>,
     state: State<'a>,
@@ -206,6 +210,11 @@ impl<'a> Commit<'a> {
         self.attested_slot.filter(|_| !self.links.is_empty())
     }
 
+    /// Returns bounds for every record that was decided when this commit began, once a quorum has answered.
+    pub fn get_observed_bounds(&self) -> Option<LogBounds> {
+        self.observed_bounds
+    }
+
     /// Makes this commit one of the call that has `departure`.
     pub fn with_departure(self, departure: Departure) -> Self {
         Self { departure, ..self }
@@ -221,6 +230,7 @@ impl<'a> Commit<'a> {
     }
 
     /// Makes the commit fail, without another ballot, once the slot of its first proposal holds another record.
+    /// Its request ID must be random.
     pub fn with_fixed_slot(self) -> Self {
         Self { is_slot_fixed: true, ..self }
     }
@@ -380,7 +390,9 @@ impl<'a> Commit<'a> {
     /// leave the queue of ballots together, instead of taking an exclusive period each.
     async fn prepare_while_slot_is_open(&self, purpose: &Purpose) -> Result<Option<Prepared<'a>>, Rejection> {
         let Proposer { logs, environment, client, .. } = self.proposer;
-        let open_slot = self.open_slot.filter(|_| purpose.needs_exclusive_period || purpose.fast_proposal.is_some());
+        // A commit with a fixed slot has no next attempt, and its caller uses the answers to its fast proposal.
+        let is_fast = purpose.fast_proposal.is_some();
+        let open_slot = self.open_slot.filter(|_| purpose.needs_exclusive_period || is_fast && !self.is_slot_fixed);
         let find_rival = || {
             let slot = open_slot.filter(|&slot| slot == logs.get_head_slot(purpose.log))?;
             logs.get_head(purpose.log).filter(|head| head.slot == slot && head.writer != environment.peer_id)
@@ -397,15 +409,28 @@ impl<'a> Commit<'a> {
         }
     }
 
+    /// Waits without a ballot until this peer has the record of `slot`, but no longer than for an exclusive period.
+    async fn wait_for_rival(&self, slot: Slot) {
+        let (Proposer { logs, environment, metrics, reader, .. }, log) = (self.proposer, self.request.log);
+        let timeout = self.proposer.estimate_commit_timeout(log).min(self.retry.get_remaining_time());
+        let arrival = wait_until(self.lock.get_head_changes(), || (logs.get_head_slot(log) >= slot).then_some(()));
+        let mut retry = Retry::new(environment, metrics, timeout);
+        select(pin!(arrival), pin!(reader.wait_for_slot(log, slot, &[], &mut retry))).await;
+    }
+
     /// Returns `None` if the request is decided, or its open slot is.
     async fn begin_attempt(&mut self, prepared: Option<Prepared<'a>>) -> Result<Option<BuildContext>, Failure> {
         let (proposer, log) = (self.proposer, self.request.log);
         let is_fast = prepared.is_some();
+        let mut target_slot = self.open_slot.filter(|_| is_fast);
         let mut prepared = match prepared {
             Some(prepared) => prepared,
             None if self.is_slot_fixed
                 && self.open_slot.is_some_and(|slot| slot <= proposer.logs.get_head_slot(log)) =>
             {
+                let is_rival = |head: &CertifiedRecord| head.writer != proposer.environment.peer_id;
+                let head = proposer.logs.get_head(log).filter(|head| is_rival(head));
+                self.open_slot.take_if(|slot| head.is_some_and(|head| head.slot == *slot));
                 return Err(ConsensusError::Unavailable("another record has taken the slot".to_owned()).into());
             }
             None if self.is_stale_in_contention() => return self.begin_refusal().await,
@@ -415,12 +440,15 @@ impl<'a> Commit<'a> {
                 let base_version =
                     self.base_version.filter(|_| self.retry.failure_count < MAX_ATTEMPTS_WITHOUT_EXCLUSIVE_PERIOD);
                 let needs_exclusive_period = self.open_slot > Some(proposer.logs.get_head_slot(log));
-                let purpose = Purpose { base_version, needs_exclusive_period, ..self.build_purpose() };
+                // The decision of the open slot releases this ballot from the queue, also if no gossip reports it.
+                target_slot = self.open_slot.filter(|_| needs_exclusive_period);
+                let purpose = Purpose { base_version, needs_exclusive_period, target_slot, ..self.build_purpose() };
                 let Some(prepared) = self.prepare_while_slot_is_open(&purpose).await? else { return Ok(None) };
                 prepared
             }
         };
         self.attested_slot = self.attested_slot.max(prepared.find_attested_slot());
+        self.observed_bounds.get_or_insert_with(|| prepared.view.compute_bounds());
         if self.adopt_result(&mut prepared.view).await? {
             if let State::Decided(_, decision) = &mut self.state
                 && prepared.is_assembled
@@ -431,8 +459,13 @@ impl<'a> Commit<'a> {
             return Ok(None);
         }
         self.check_horizon(&prepared.view)?;
-        if is_fast && self.open_slot <= Some(prepared.view.get_head_slot()) {
+        if target_slot.is_some_and(|slot| slot <= prepared.view.get_head_slot()) {
             // Another record has taken the slot, which is the only one that the promises have closed.
+            return Err(Rejection::Outdated.into());
+        }
+        if let Some((election, slot)) = prepared.election.take().zip(target_slot) {
+            drop(prepared);
+            select(election, pin!(self.wait_for_rival(slot))).await;
             return Err(Rejection::Outdated.into());
         }
         if !prepared.is_promised {

@@ -17,6 +17,7 @@ mod prepare;
 mod renew;
 mod replication;
 mod silent_shards;
+mod split_votes;
 
 use std::sync::Arc;
 

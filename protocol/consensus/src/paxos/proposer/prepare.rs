@@ -15,6 +15,7 @@ use meshdrive_core::roster::FAST_QUORUM_SIZE;
 
 use super::Proposer;
 use super::assembly::{AnswerStream, Assembly};
+use super::split_votes::{Election, SlotVotes};
 use crate::paxos::LeaseClaim;
 use crate::paxos::cutover::{Cutover, KeyStatus, get_key_status};
 use crate::paxos::logs::{get_record, get_slot};
@@ -40,6 +41,11 @@ const MIN_ALIGNMENT_DELAY: Duration = Duration::from_millis(10);
 const MIN_VOTE_SPREAD: Duration = Duration::from_millis(10);
 /// With a longer queueing delay, this peer's uplink or the acceptors have no capacity for redundant copies of a record.
 const MAX_UNCONGESTED_DELAY: Duration = Duration::from_millis(250);
+
+/// Returns how long other proposers wait for the first ballots of one proposer in `group`.
+fn compute_exclusive_duration(group: &Group) -> Duration {
+    group.round_trip * EXCLUSIVE_PERIOD_ROUND_TRIPS + EXCLUSIVE_PERIOD_MARGIN
+}
 
 /// One ballot of this peer. Dropping it before it has a certificate lets the next ballot begin at the acceptors.
 pub struct BallotGuard<'a> {
@@ -69,6 +75,8 @@ pub struct Prepared<'a> {
     pub is_assembled: bool,
     /// The assembly of a fast proposal's certificate, if it still waits for votes.
     pub late_assembly: Option<Assembly<'a>>,
+    /// Present if a rival's votes have kept a fast proposal from a quorum of promises.
+    pub election: Option<Election<'a>>,
     /// The head of the shard's control log before the Prepare was sent.
     pub control_head: Option<Arc<CertifiedRecord>>,
 }
@@ -151,6 +159,11 @@ impl Purpose {
 }
 
 impl Proposer {
+    /// Returns how long to wait for another peer's commit to `log` before competing with it.
+    pub fn estimate_commit_timeout(&self, log: LogId) -> Duration {
+        self.client.get_log_group(log).map(|group| compute_exclusive_duration(&group)).unwrap_or_default()
+    }
+
     /// Sends a Prepare with a new ballot, and waits for a quorum of answers.
     pub(super) async fn prepare_ballot(&self, purpose: &Purpose, retry: &Retry<'_>) -> Result<Prepared<'_>, Rejection> {
         let Purpose { log, claim, target_slot, base_version, needs_exclusive_period, .. } = *purpose;
@@ -170,8 +183,7 @@ impl Proposer {
         let lead = if retry.failure_count > 1 { group.round_trip * 2 } else { Duration::ZERO };
         let ballot = self.client.generate_ballot(&group, lead);
         let doublings = retry.failure_count.saturating_sub(1).min(MAX_EXCLUSIVE_PERIOD_DOUBLINGS);
-        let exclusive_duration =
-            (group.round_trip * EXCLUSIVE_PERIOD_ROUND_TRIPS + EXCLUSIVE_PERIOD_MARGIN) * (1 << doublings);
+        let exclusive_duration = compute_exclusive_duration(&group) * (1 << doublings);
         let read = ReadLog { log, known_slot: get_slot(&known_head), request_ids: purpose.request_ids.clone() };
         let request = Prepare {
             read,
@@ -218,6 +230,15 @@ impl Proposer {
         }
         let is_promised = answers.iter().all(|answer| answer.value.is_promised);
         let mut view = self.reader.merge_answers(&ballot_guard.group, log, known_head.clone(), answers)?;
+        let slot_votes = target_slot.filter(|&slot| is_fast && !is_promised && view.get_head_slot() < slot);
+        let slot_votes = slot_votes.map(|slot| SlotVotes::new(slot, &view.answers));
+        let election = slot_votes.filter(|votes| votes.has_rival(self.environment.peer_id)).map(|votes| {
+            self.begin_election(
+                ballot_guard.group.clone(),
+                votes,
+                std::mem::replace(&mut round, stream::empty().boxed()),
+            )
+        });
         let assembly = self.begin_assembly(&view, round);
         let result = self.environment.run_with_timeout(assembly_timeout, OptionFuture::from(assembly.clone())).await;
         let late_assembly = assembly.filter(|_| is_fast && result.is_err());
@@ -253,7 +274,7 @@ impl Proposer {
         if log == LogId::Roster && (view.roster.version != view.get_head_slot() || is_tied) {
             return Err(Rejection::Outdated);
         }
-        Ok(Prepared { ballot_guard, view, is_promised, is_assembled, late_assembly, control_head })
+        Ok(Prepared { ballot_guard, view, is_promised, is_assembled, late_assembly, election, control_head })
     }
 
     /// Returns how much longer than a round trip the recent rounds of this peer have taken.

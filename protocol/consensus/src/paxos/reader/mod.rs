@@ -13,7 +13,7 @@ use meshdrive_core::record::{Intent, LogId};
 use meshdrive_roster::RosterStore;
 
 pub use self::history::PastEntries;
-pub use self::view::QuorumView;
+pub use self::view::{LogBounds, QuorumView};
 use crate::paxos::client::AcceptorClient;
 use crate::paxos::history::History;
 use crate::paxos::logs::{Logs, get_slot};
@@ -41,6 +41,18 @@ impl LogReader {
         let view =
             self.read_decided(log, Vec::new(), &mut Retry::new(&self.environment, &self.metrics, timeout)).await?;
         Ok(LatestState { lease: view.get_live_lease(), head: view.head })
+    }
+
+    /// Like [`Self::read_latest`], but only the entry and the marks of the stored head are current.
+    ///
+    /// It does not wait for an undecided grant. A new directory gets several in a row, while its first writes confirm it.
+    pub async fn read_latest_entry(&self, log: LogId, timeout: Duration) -> Result<(), ConsensusError> {
+        let retry = &mut Retry::new(&self.environment, &self.metrics, timeout);
+        let view = self.read_quorum(log, Vec::new(), retry).await?;
+        if let Some(slot) = view.find_undecided_slot().filter(|_| !view.has_only_undecided_grants()) {
+            Box::pin(self.wait_for_slot(log, slot, &[], retry)).await?;
+        }
+        Ok(())
     }
 
     /// Returns the live lease that a quorum shows, and fetches that quorum's newest roster. It takes one round trip
@@ -90,6 +102,9 @@ impl LogReader {
                 let is_lost = self.logs.get_head_slot(log) + 1 < intent.primary_slot;
                 return Ok(if is_lost { Ok(false) } else { Err((log, intent.primary_slot)) });
             };
+            if intent.is_aborted_by(&head) {
+                return Ok(Ok(false));
+            }
             let record = if head.slot == intent.primary_slot || intent.is_committed_by(&head) {
                 Cow::Borrowed(&head.signed)
             } else {

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use meshdrive_core::certificate::CertifiedRecord;
-use meshdrive_core::ids::{LeaseEpoch, PeerId, RequestId, Slot};
-use meshdrive_core::record::{LogId, SignedRecord};
+use meshdrive_core::ids::{LeaseEpoch, PeerId, RequestId, Slot, Version};
+use meshdrive_core::record::{LogId, RecordKind, SignedRecord};
 use meshdrive_core::roster::Roster;
 
 use super::LogReader;
@@ -28,6 +28,15 @@ pub struct QuorumView {
     pub request_intents: Vec<SignedRecord>,
 }
 
+/// Upper bounds for all records of a log up to some instant.
+#[derive(Clone, Copy, Default)]
+pub struct LogBounds {
+    /// The highest version, also that of an intent.
+    pub version: Version,
+    /// See [`meshdrive_core::link::LinkState::min_claim_slot`].
+    pub min_claim_slot: Slot,
+}
+
 fn has_reached_slot(view: &LogView, slot: Slot) -> bool {
     view.head_slot >= slot || view.votes.iter().any(|vote| vote.proposal.record.slot >= slot)
 }
@@ -46,6 +55,30 @@ impl QuorumView {
     /// Returns the highest slot after the head that may be decided.
     pub fn find_undecided_slot(&self) -> Option<Slot> {
         self.iterate_undecided_votes().map(|vote| vote.proposal.record.slot).max()
+    }
+
+    /// Returns whether each undecided vote is a no-op that keeps the directory, the marks and the expiry of the head.
+    pub fn has_only_undecided_grants(&self) -> bool {
+        let head = self.head.as_ref().filter(|head| !matches!(head.kind, RecordKind::Intent(_)));
+        self.iterate_undecided_votes().map(|vote| &vote.proposal.record).all(|record| {
+            record.kind == RecordKind::Noop
+                && record.get_link_target().is_some()
+                && head.is_some_and(|head| {
+                    (head.slot + 1, head.get_link_target(), head.link.min_claim_slot, head.expiry)
+                        == (record.slot, record.get_link_target(), record.link.min_claim_slot, record.expiry)
+                })
+        })
+    }
+
+    /// Returns bounds for every record that was decided before the request.
+    pub fn compute_bounds(&self) -> LogBounds {
+        let votes = self.iterate_undecided_votes().map(|vote| &vote.proposal.record);
+        votes.chain(self.head.iter().map(|head| &head.signed)).fold(LogBounds::default(), |bounds, record| LogBounds {
+            version: bounds
+                .version
+                .max(record.get_intent().map_or(record.get_version(), |intent| intent.entry.version)),
+            min_claim_slot: bounds.min_claim_slot.max(record.link.min_claim_slot),
+        })
     }
 
     /// Returns one of 2 fast voters that force a record on an acceptor that probably cannot store its content.

@@ -63,7 +63,7 @@ impl Intents {
             None => LocalOutcome::Pending(intent.primary),
             Some(head) if intent.is_committed_by(head) => LocalOutcome::Decided(true),
             Some(head) if let Some(parent) = intent.find_parent_intent(head) => self.find_local_outcome(parent),
-            Some(head) if head.slot == intent.primary_slot => {
+            Some(head) if head.slot == intent.primary_slot || intent.is_aborted_by(head) => {
                 self.record_outcome(&intent.entry, false);
                 LocalOutcome::Decided(false)
             }

@@ -25,7 +25,7 @@ pub(crate) enum DirectoryCreation {
     Proposed,
     /// It proposes them together, and waits for the decision.
     Awaited,
-    /// It commits one after another.
+    /// It waits for those that rivals are creating, and creates the others.
     InOrder,
 }
 
@@ -210,8 +210,9 @@ impl Namespace {
             if !path.has_parent()
                 && self.begin_write_at(location.clone(), base_rule, options.clone()).would_create().await?
             {
-                let directory = self.create_directories_in_order(&location.parent, options.timeout).await?;
-                location = self.locate_child(&directory, &location.name)?;
+                let created = Box::pin(self.create_directories_in_order(&location, options.timeout)).await?;
+                let Some(created) = created else { return Ok(None) };
+                location = created;
             }
         } else if let Some(file) = path.find_file() {
             return Err(build_conflict(&file.location.path, "is a file, not a directory"));
@@ -222,20 +223,23 @@ impl Namespace {
                 _ if self.find_volume(&location.path).is_some_and(|volume| !self.has_volume_root(volume.root)) => None,
                 _ => self.propose_directories(&path, options.timeout).await?,
             };
-            let directory;
-            (directory, parent) = match proposal {
-                Some(proposal) => proposal,
+            (location, parent) = match proposal {
+                Some((directory, parent)) => (self.locate_child(&directory, &location.name)?, parent),
                 None if path.claims.is_some() => return Ok(None),
-                None => (self.create_directories_in_order(&location.parent, options.timeout).await?, None),
+                None => match Box::pin(self.create_directories_in_order(&location, options.timeout)).await? {
+                    Some(created) => (created, None),
+                    None => return Ok(None),
+                },
             };
-            location = self.locate_child(&directory, &location.name)?;
             // The record of the first missing directory has the claims, and the write depends on it.
             path.claims = None;
         }
         if let Some(parent) = parent.take_if(|_| creation == DirectoryCreation::Awaited)
             && !self.confirm_directory(&parent, &location, options.timeout).await?
         {
-            return Ok(None);
+            let adopted = self.adopt_rival_directories(&parent, &location, options.timeout).await?;
+            let Some(adopted) = adopted else { return Ok(None) };
+            location = adopted;
         }
         let (links, path_status) =
             (path.links, Arc::new(PathStatus::new(path.known_slot, path.claims.unwrap_or_default())));

@@ -2,21 +2,26 @@
 //!
 //! A directory's ID follows from its log, so the writer knows every file key in advance. It proposes a plain record for
 //! the first missing directory, and a *parent intent* for each further one and for the file. Such an intent takes
-//! effect exactly if the entry that creates its directory does. After an abort the directories are created one by one.
+//! effect exactly if the entry that creates its directory does.
+//!
+//! Concurrent creators may win different slots of one path, which aborts all their intents. The author of the highest
+//! aborted intent then proposes the remaining directories again, and the others wait for that.
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry::{Occupied, Vacant};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::FutureExt;
 use futures::channel::oneshot;
-use futures::future::Shared;
+use futures::future::{OptionFuture, Shared};
 use meshdrive_consensus::paxos::{Committed, Draft, QueueWait, Step};
 use meshdrive_core::entry::{Entry, EntryKind};
 use meshdrive_core::ids::{FileKey, Slot, Version};
 use meshdrive_core::interface::{DriveError, DriveResult, WriteOptions};
-use meshdrive_core::record::{Intent, MAX_INTENT_DEPTH, ParentLink};
+use meshdrive_core::path::DrivePath;
+use meshdrive_core::record::{Intent, LogId, MAX_INTENT_DEPTH, ParentLink};
 use parking_lot::Mutex;
 
 use crate::namespace::confirmed_paths::ConfirmedPath;
@@ -24,7 +29,7 @@ use crate::namespace::errors::build_conflict;
 use crate::namespace::path_status::PathStatus;
 use crate::namespace::resolution::{Component, Directory, Location};
 use crate::namespace::writes::locating::DirectoryCreation;
-use crate::namespace::{BaseRule, Namespace, PendingWrite};
+use crate::namespace::{BaseRule, FileVersion, Namespace, PendingWrite};
 
 /// A result that concurrent writes share. It is canceled after a failure.
 type SharedResult<T> = Shared<oneshot::Receiver<T>>;
@@ -44,6 +49,16 @@ pub(crate) struct ProposedDirectory {
     pub has_new_id: bool,
     /// Completes once the entry has taken effect. A cancellation does not prove an abort.
     confirmation: SharedResult<()>,
+    /// Completes if the answers to this proposal and to those above it confirm the path, also after a rival has won: the
+    /// claims are attested, and no log had a mark, or a version after the proposed one, such as a move.
+    path_confirmation: SharedResult<()>,
+}
+
+/// The channels through which one proposal shares its results.
+struct ProposalChannels {
+    sender: oneshot::Sender<ProposedDirectory>,
+    confirmation: SharedResult<()>,
+    path_confirmation: SharedResult<()>,
 }
 
 impl ProposedDirectory {
@@ -69,13 +84,26 @@ impl Namespace {
         timeout: Duration,
     ) -> DriveResult<Option<(Directory, Option<ProposedDirectory>)>> {
         let claimed_count = path.claims.as_ref().map_or(0, Vec::len);
-        let Some(mut directory) = Directory::find_last(&path.components[..claimed_count]) else { return Ok(None) };
-        let mut parent = None::<ProposedDirectory>;
-        for (index, name) in path.location.parent.iterate_names().enumerate().skip(claimed_count) {
+        let Some(directory) = Directory::find_last(&path.components[..claimed_count]) else { return Ok(None) };
+        self.propose_directories_below(directory, &path.location.parent, Some(path), timeout).await
+    }
+
+    /// Like [`Self::propose_directories`], for the components of `target` below `directory`.
+    ///
+    /// Only a write's first attempt has `first_path`. It leaves each directory to a rival that has an intent for it.
+    async fn propose_directories_below(
+        &self,
+        mut directory: Directory,
+        target: &DrivePath,
+        first_path: Option<&ConfirmedPath>,
+        timeout: Duration,
+    ) -> DriveResult<Option<(Directory, Option<ProposedDirectory>)>> {
+        let claimed_path = first_path.filter(|path| path.claims.is_some());
+        let (mut parent, mut claims) = (None::<ProposedDirectory>, claimed_path.and_then(|path| path.claims.clone()));
+        for (index, name) in target.iterate_names().enumerate().skip(directory.ancestors.len()) {
             let location = self.locate_child(&directory, name)?;
             let options = WriteOptions { timeout, ..WriteOptions::default() };
-            let claims = path.claims.clone().filter(|_| index == claimed_count).unwrap_or_default();
-            let path_status = Arc::new(PathStatus::new(0, claims));
+            let path_status = Arc::new(PathStatus::new(0, claims.take().unwrap_or_default()));
             let write = PendingWrite {
                 parent,
                 path_status,
@@ -83,14 +111,16 @@ impl Namespace {
             };
             let version = if write.is_in_new_directory() { None } else { write.find_local_directory().await? };
             if let Some(existing) = (Component { location, version }).enter_directory() {
-                if path.claims.is_some() || write.parent.is_some_and(|parent| !parent.is_confirmed()) {
+                if claimed_path.is_some() || write.parent.is_some_and(|parent| !parent.is_confirmed()) {
                     return Ok(None);
                 }
                 (directory, parent) = (existing, None);
                 continue;
             }
-            let claimed_version =
-                path.claims.as_ref().map(|_| path.components.get(index).map_or(0, Component::get_version));
+            if first_path.is_some() && write.has_rival_intent() {
+                return Ok(None);
+            }
+            let claimed_version = claimed_path.map(|path| path.components.get(index).map_or(0, Component::get_version));
             let Some(proposal) = write.propose_directory(claimed_version) else { return Ok(None) };
             let proposal = self.wait_for_result(proposal, &write.location, timeout).await?;
             let Some(proposal) = proposal else { return Ok(None) };
@@ -101,6 +131,52 @@ impl Namespace {
             (directory, parent) = (proposal.directory.clone(), Some(proposal).filter(|_| !is_deepest));
         }
         Ok(Some((directory, parent)))
+    }
+
+    /// Finds or creates the directories above `location`, whose path is confirmed, and returns its new description.
+    ///
+    /// Returns `None` if one of them has another ID than predicted. The path must then be confirmed again.
+    pub(crate) async fn create_directories_in_order(
+        &self,
+        location: &Location,
+        timeout: Duration,
+    ) -> DriveResult<Option<Location>> {
+        let (mut directory, options) = (Directory::ROOT, WriteOptions { timeout, ..WriteOptions::default() });
+        let next_logs = location.ancestors.iter().skip(1).map(|(log, _)| log).chain([&location.file_key]);
+        for (name, next_log) in location.parent.iterate_names().zip(next_logs) {
+            let write = self.begin_write_at(self.locate_child(&directory, name)?, BaseRule::Optional, options.clone());
+            let mut version = write.wait_for_rival_directory().await?;
+            // No intent in a volume may depend on its root entry, which is in another scope.
+            let is_volume_root = directory.ancestors.is_empty() && self.find_volume(&location.path).is_some();
+            if version.is_none()
+                && !is_volume_root
+                && let Some((_, Some(deepest))) =
+                    self.propose_directories_below(directory, &location.parent, None, timeout).await?
+            {
+                self.confirm_directory(&deepest, location, timeout).await?;
+            }
+            if version.is_none() {
+                version = Some(write.ensure_directory().await?);
+            }
+            match (Component { location: write.location, version }).enter_directory() {
+                Some(child) if child.id == next_log.directory => directory = child,
+                _ => return Ok(None),
+            }
+        }
+        self.locate_child(&directory, &location.name).map(Some)
+    }
+
+    /// Like [`Self::create_directories_in_order`], after `parent`, the proposal of the directory of `location`, has ended.
+    pub(crate) async fn adopt_rival_directories(
+        &self,
+        parent: &ProposedDirectory,
+        location: &Location,
+        timeout: Duration,
+    ) -> DriveResult<Option<Location>> {
+        match self.wait_for_result(parent.path_confirmation.clone(), location, timeout).await? {
+            Some(()) => Box::pin(self.create_directories_in_order(location, timeout)).await,
+            None => Ok(None),
+        }
     }
 
     /// Returns whether `proposal`, which is at or above `location`, is known to have taken effect.
@@ -141,6 +217,31 @@ impl PendingWrite<'_> {
         self.parent.as_ref().filter(|parent| !parent.is_confirmed())
     }
 
+    /// Returns whether the head of this write's log is another peer's parent intent for a directory.
+    fn has_rival_intent(&self) -> bool {
+        self.namespace.heads.get_head(LogId::File(self.get_file_key())).is_some_and(|head| {
+            head.writer != self.namespace.environment.peer_id
+                && head.get_parent_intent().is_some_and(|intent| intent.entry.kind == EntryKind::Directory)
+        })
+    }
+
+    /// Returns the directory at this location. While a rival's intent is the head, it waits briefly for that rival.
+    async fn wait_for_rival_directory(&self) -> DriveResult<Option<FileVersion>> {
+        let (Namespace { environment, consensus, metadata_reader, .. }, file_key) =
+            (self.namespace, self.get_file_key());
+        let timeout = consensus.proposer.estimate_commit_timeout(LogId::File(file_key)).min(self.options.timeout / 4);
+        let deadline = environment.get_time() + timeout;
+        loop {
+            let change = metadata_reader.signals.get_signal(file_key).listen();
+            let (has_rival_intent, version) = (self.has_rival_intent(), self.find_local_directory().await?);
+            let remaining_time = environment.get_remaining_time(deadline);
+            if version.is_some() || !(has_rival_intent || self.has_rival_intent()) || remaining_time.is_zero() {
+                return Ok(version);
+            }
+            _ = environment.run_with_timeout(remaining_time, change).await;
+        }
+    }
+
     /// Begins or joins the creation of a directory at this write's location.
     ///
     /// On a claimed path, the directory must follow `claimed_version`. The write then joins no other creation, whose
@@ -158,20 +259,33 @@ impl PendingWrite<'_> {
         self.namespace.environment.spawn(async move {
             let write =
                 PendingWrite { parent, path_status, ..namespace.begin_write_at(location, BaseRule::Optional, options) };
-            let (confirmer, confirmation) = oneshot::channel();
-            let result = write.commit_proposed_directory(claimed_version, sender, confirmation.shared()).await;
+            let ((confirmer, confirmation), (path_confirmer, path_confirmation)) =
+                (oneshot::channel(), oneshot::channel());
+            let channels = ProposalChannels {
+                sender,
+                confirmation: confirmation.shared(),
+                path_confirmation: path_confirmation.shared(),
+            };
+            let mut is_log_confirmed = false;
+            let result = write.commit_proposed_directory(claimed_version, channels, &mut is_log_confirmed).await;
             namespace.directory_proposals.0.lock().remove(&write.get_file_key());
             result.and_then(|()| confirmer.send(()).ok());
+            let parent_result = OptionFuture::from(write.parent.map(|parent| parent.path_confirmation)).await;
+            if is_log_confirmed && parent_result.is_none_or(|result| result.is_ok()) {
+                _ = path_confirmer.send(());
+            }
         });
         Some(proposal)
     }
 
-    /// Seals the directory's entry, gives it to `sender`, and returns `Some` once it has taken effect.
+    /// Seals the directory's entry, shares it, and returns `Some` once it has taken effect.
+    ///
+    /// It sets `is_log_confirmed` if a quorum has attested the claims, and has shown no later version and no new mark.
     async fn commit_proposed_directory(
         &self,
         claimed_version: Option<Version>,
-        sender: oneshot::Sender<ProposedDirectory>,
-        confirmation: SharedResult<()>,
+        ProposalChannels { sender, confirmation, path_confirmation }: ProposalChannels,
+        is_log_confirmed: &mut bool,
     ) -> Option<()> {
         let (namespace, location, parent) = (self.namespace, &self.location, self.get_unconfirmed_parent());
         let commit =
@@ -197,15 +311,23 @@ impl PendingWrite<'_> {
             link,
             has_new_id: state.get_retained_directory_id().is_none(),
             confirmation,
+            path_confirmation,
         });
         let (version, directory_id, receipts) = (entry.version, entry.directory_id?, Vec::new());
         let draft = match parent {
             Some(parent) => Draft::Intent { intent: parent.build_intent(entry), receipts },
             None => Draft::Write { entries: vec![entry], receipts },
         };
+        let min_claim_slot = context.head.as_ref().map_or(0, |head| head.link.min_claim_slot);
         let committed = loop {
             commit.propose(Ok::<_, ()>(draft.clone())).await.ok()?;
-            match commit.prepare().await.ok()? {
+            let step = commit.prepare().await;
+            self.record_attestation(&commit);
+            *is_log_confirmed = !self.has_open_claims()
+                && commit
+                    .get_observed_bounds()
+                    .is_some_and(|it| it.version <= version && it.min_claim_slot <= min_claim_slot);
+            match step.ok()? {
                 Step::Committed(committed) => break committed,
                 // Intents name the entry with its slot, and must not have an older key than it.
                 Step::Build(next)
@@ -232,7 +354,10 @@ impl PendingWrite<'_> {
     pub(crate) async fn confirm_parent_intent(&self, committed: &Committed) -> DriveResult<()> {
         let Self { namespace, location, options, .. } = self;
         let (Some(intent), Some(parent)) = (committed.record.get_parent_intent(), &self.parent) else { return Ok(()) };
-        namespace.settle_intent(location.file_key, committed.record.slot, options);
+        let slot = committed.record.slot;
+        namespace.settle_intent(location.file_key, slot, options);
+        // An intent is no barrier, so the write may follow it without confirming its path again.
+        _ = self.path_status.confirmed_slot.compare_exchange(slot - 1, slot, Ordering::SeqCst, Ordering::SeqCst);
         // After the confirmation, the outcome follows from this peer's heads. Without it, a quorum tells.
         namespace.confirm_directory(parent, location, options.timeout).await.ok();
         let is_committed = namespace.consensus.proposer.decide_intent(intent, options.timeout).await;
@@ -248,13 +373,20 @@ impl PendingWrite<'_> {
     pub async fn relocate_after(&mut self, error: DriveError) -> DriveResult<()> {
         let is_aborted =
             self.parent.is_some() && !matches!(error, DriveError::OutcomeUnknown | DriveError::Unavailable(_));
+        if let Some(parent) = self.parent.as_ref().filter(|_| is_aborted)
+            && let Some(location) =
+                self.namespace.adopt_rival_directories(parent, &self.location, self.options.timeout).await?
+        {
+            (self.location, self.parent) = (location, None);
+            return Ok(());
+        }
         match is_aborted || self.namespace.must_relocate(std::slice::from_ref(self), &error).await? {
             true => self.resolve_again().await,
             false => Err(error),
         }
     }
 
-    /// Resolves the path of this write at a quorum again, and creates its missing directories one by one.
+    /// Resolves the path of this write at a quorum again, and waits for the creation of its missing directories.
     pub async fn resolve_again(&mut self) -> DriveResult<()> {
         let (namespace, options, creation) = (self.namespace, self.options.clone(), DirectoryCreation::InOrder);
         let write = namespace.locate_write(&self.location.path, self.base_rule, options, creation, None).await?;

@@ -177,6 +177,17 @@ fn save_that_joins_the_creation_of_a_directory_does_not_use_its_attestation() {
 }
 
 #[test]
+fn save_does_not_adopt_a_rival_directory_below_a_moved_one() {
+    let fleet = Fleet::start();
+    let change = || {
+        fleet.move_away();
+        let path = fleet.parent.replacen(&fleet.directory, "archive", 1) + "/new";
+        fleet.submit_write(MOVER, Write::CreateDirectory(Target::new(&path))).unwrap();
+    };
+    assert_eq!(fleet.write_after_change(change, vec![Write::Replace(fleet.locate_name("new/f"))]), [Ok(())]);
+}
+
+#[test]
 fn write_does_not_wait_for_the_acceptors_of_its_directories() {
     let fleet = Fleet::start();
     fleet.set_outage(&Outage::from_minority(&FILE_ACCEPTORS));
