@@ -249,7 +249,7 @@ async fn empty_directory(
     let operations = stream::iter(errors.into_iter().chain(units.into_iter().map(Ok))).map(async |unit| {
         let unit = unit?;
         unit.iter().try_for_each(check_mark)?;
-        let files = Vec::from_iter(unit.into_iter().map(|TreeEntry { path, entry }| (path, entry.etag)));
+        let files = Vec::from_iter(unit.into_iter().map(|TreeEntry { path, entry }| (path, entry.get_base_etag())));
         Ok(Outcome::from_versions(delete_files(session, bases, &files).await?))
     });
     let mut failures = Failures::new(session.format);

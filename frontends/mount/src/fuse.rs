@@ -323,19 +323,27 @@ impl AsyncFilesystem for FuseAdapter {
         Ok(OsString::from_vec(target.into()).into())
     }
 
+    /// GNU tar creates a regular file this way if it has extended attributes.
     async fn mknod(
         &self,
-        _: &Context,
-        _: INodeNo,
-        _: &OsStr,
-        _: FileType,
-        _: Mode,
+        context: &Context,
+        parent: INodeNo,
+        name: &OsStr,
+        kind: FileType,
+        mode: Mode,
         _: Mode,
         _: u32,
         _: Owner,
         _: &[SecurityContext<'_>],
     ) -> Result<EntryResponse> {
-        Err(Errno::EPERM)
+        if kind != FileType::RegularFile {
+            return Err(Errno::EPERM);
+        }
+        let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL;
+        let result = self.0.handle_create(context.pid(), (parent, name), mode.bits().into(), flags).await;
+        let (inode, handle) = result.map_err(|errno| self.0.translate_refusal(errno))?;
+        self.0.release_file(handle).await.map_err(|error| self.0.translate_refusal(error))?;
+        Ok(self.describe_entry(&inode))
     }
 
     async fn mkdir(

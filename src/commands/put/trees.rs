@@ -234,7 +234,7 @@ impl TreeUpload<'_> {
     async fn delete_unit(&self, unit: &[&ExtraEntry]) -> Result<Outcome> {
         let (Uploader { session, bases, policy, .. }, mut files) = (self.uploader, Vec::new());
         for entry @ ExtraEntry { path, .. } in unit {
-            let Some(current) = allow_missing(session.get_version(path, None).await).context(path.clone())? else {
+            let Some(current) = allow_missing(session.get_replaced_version(path).await).context(path.clone())? else {
                 continue;
             };
             if !matches!(policy, BasePolicy::Newest) && !self.had_local_copy(entry, &current).await? {

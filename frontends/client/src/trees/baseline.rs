@@ -34,6 +34,7 @@ impl Baseline {
         if is_later {
             // Without an etag, a write to a file is refused, but a directory is removed.
             entry.etag = (entry.kind == FileKind::Directory).then_some(Etag::UNMATCHED);
+            entry.unavailable_etag = None;
         }
     }
 }

@@ -111,6 +111,9 @@ pub struct DirectoryEntry {
     /// The length that the manifest states, also if the file is not `available`. Only the peer itself has it.
     #[serde(skip)]
     pub manifest_size: Option<u64>,
+    /// The `If-Match` that replaces or deletes a file that is not `available`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unavailable_etag: Option<Etag>,
     /// Versions compare within one `file_id`.
     pub file_id: FileId,
     /// As in a version object.
@@ -149,6 +152,13 @@ pub struct DirectoryEntry {
     /// Whether the write of this version has followed the listing's `mark`.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub after_mark: bool,
+}
+
+impl DirectoryEntry {
+    /// Returns the etag with which a write replaces the listed version, also if its content cannot be fetched.
+    pub fn get_base_etag(&self) -> Option<Etag> {
+        self.etag.or(self.unavailable_etag)
+    }
 }
 
 /// One page of a directory.

@@ -311,6 +311,7 @@ impl Namespace {
             expired: version.entry.version < newest_version && self.check_not_expired(&version).is_err(),
             size: available.then_some(info.size),
             manifest_size: (!version.is_damaged).then_some(info.size),
+            unavailable_etag: (!available && !version.is_tombstone()).then_some(info.etag),
             version: available.then_some(info.version),
             etag: available.then_some(info.etag),
             file_id: info.file_id,

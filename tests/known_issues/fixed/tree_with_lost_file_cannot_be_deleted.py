@@ -1,7 +1,7 @@
-"""`rm -r` fails on a tree with a file that `recover` has listed as lost.
+"""A tree with a file that `recover` has listed as lost can be deleted.
 
 Trigger: a home's site is destroyed before a large file has its off-site copy. The admin runs `recover`.
-Expected: `rm -r` of the file's directory succeeds. With --control the file has its off-site copy.
+Expected: `rm -r` and `DELETE /v1/trees` of such a directory succeed. With --control the file has its off-site copy.
 """
 
 import os
@@ -18,7 +18,8 @@ def check_deletion(drive: Drive) -> tuple[bool, str]:
     create_home(drive, "camp")
     if not IS_CONTROL:
         limit_uplink(drive, "camp")
-    ana.put_file("camp/job/scan", os.urandom(10_000_000)).require_success()
+    for name in ("job", "other-job"):
+        ana.put_file(f"camp/{name}/scan", os.urandom(10_000_000)).require_success()
     holds_within(lambda: get_home_status(admin).get("single_site_bytes") or IS_CONTROL, 20)
     if IS_CONTROL:
         wait_for_off_site_copies(drive)
@@ -28,11 +29,13 @@ def check_deletion(drive: Drive) -> tuple[bool, str]:
     try:
         recovery = admin.run_cli("recover", "--lost", *lost_names, timeout=80)
         if recovery.returncode != 0 or ("lost: camp/job/scan" in recovery.stdout + recovery.stderr) == IS_CONTROL:
-            return True, f"the trigger was not reached: {recovery}"
+            return False, f"the trigger was not reached: {recovery}"
         result = ben.run_cli("rm", "-r", "camp/job", timeout=80)
     except subprocess.TimeoutExpired as error:
         return False, str(error)
-    return result.returncode == 0, f"rm -r exited with {result.returncode}: {result.stderr!r}"
+    report = ben.send_request("DELETE", "/v1/trees/camp/other-job").require_success().json
+    entries = ben.send_request("GET", "/v1/dirs/camp?consistency=latest").require_success().json["entries"]
+    return result.returncode == 0 and [entry["name"] for entry in entries] == ["first"], f"rm -r exited with {result.returncode}: {result.stderr!r}; {report}; {entries}"
 
 
 run_case(check_deletion, 285, specs=build_server_specs(hq=3, lab=3, camp=3) + LAPTOPS, fleet_settings="shard_count = 8")
