@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use meshdrive_core::content::{Availability, Content, StripeSet};
+use meshdrive_core::content::{Availability, Content, Presence, StripeSet};
 use meshdrive_core::interface::{Consistency, DirectoryEntry, DirectoryPage, DriveError, DriveResult, PageRequest};
 use meshdrive_core::liveness::Liveness;
 use meshdrive_core::path::DrivePath;
@@ -45,8 +45,9 @@ impl Node {
             }
         }
         // The listing may have counted a holder that has released its copy. A version remains only if it is in a cache.
-        let cached_flags = self.block_service.check_contents(&lost_contents, timeout).await;
-        for (entry, _) in lost_entries.into_iter().zip(cached_flags).filter(|(_, is_cached)| !is_cached) {
+        let presences = self.block_service.check_contents(&lost_contents, timeout).await;
+        for (entry, _) in lost_entries.into_iter().zip(presences).filter(|&(_, presence)| presence != Presence::Present)
+        {
             (entry.size, entry.version, entry.etag, entry.content_id) = (None, None, None, None);
         }
         Ok(page)

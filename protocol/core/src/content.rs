@@ -179,13 +179,24 @@ impl ContentHolder for NoContent {
     }
 }
 
+/// Whether some content can be fetched now.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Presence {
+    /// Every object is local, or has a live, confirmed holder or a copy at this site.
+    Present,
+    /// Every live server has answered, and some object is on none of them.
+    Absent,
+    /// No holder of some object is known, but a live server has not answered in time.
+    Unknown,
+}
+
 /// Tells the visibility filter whether content can be fetched.
 #[async_trait]
 pub trait Availability: Send + Sync {
-    /// Returns, for each of `contents`, whether every object is local or has a live, confirmed holder.
+    /// Returns the presence of each of `contents`.
     ///
     /// It sends no message if the receipts are still valid. Otherwise it asks for confirmations for at most `timeout`.
-    async fn check_contents(&self, contents: &[(FileKey, Content)], timeout: Duration) -> Vec<bool>;
+    async fn check_contents(&self, contents: &[(FileKey, Content)], timeout: Duration) -> Vec<Presence>;
 
     /// Starts to fetch the content that was recently saved under `file_key`, if any, before its record is known.
     fn prefetch_recent_content(self: Arc<Self>, _file_key: FileKey) {}

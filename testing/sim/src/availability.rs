@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use meshdrive_blocks::transfer::BlockService;
-use meshdrive_core::content::{Availability, Content, TreeRoot};
+use meshdrive_core::content::{Availability, Content, Presence, TreeRoot};
 use meshdrive_core::ids::FileKey;
 use meshdrive_simenv::World;
 use parking_lot::Mutex;
@@ -21,7 +21,7 @@ use crate::random::Distributions;
 pub struct AvailabilityLog {
     /// The virtual time at which each content was last available.
     confirmation_times: Mutex<BTreeMap<TreeRoot, Duration>>,
-    /// The contents that were ever unavailable.
+    /// The contents that were ever absent. A check without an answer does not count.
     denied_roots: Mutex<BTreeSet<TreeRoot>>,
 }
 
@@ -69,7 +69,7 @@ impl ObservedAvailability {
 
 #[async_trait]
 impl Availability for ObservedAvailability {
-    async fn check_contents(&self, contents: &[(FileKey, Content)], timeout: Duration) -> Vec<bool> {
+    async fn check_contents(&self, contents: &[(FileKey, Content)], timeout: Duration) -> Vec<Presence> {
         let environment = self.block_service.get_environment();
         for (file_key, content) in contents {
             self.checker.check(|model| model.check_counted_holders(environment.peer_id, *file_key, content));
@@ -79,12 +79,14 @@ impl Availability for ObservedAvailability {
             environment.sleep(environment.generate_jitter(self.plan.pace).min(timeout)).await;
         }
         let mut answers = self.block_service.check_contents(contents, environment.get_remaining_time(deadline)).await;
-        for ((_, content), is_available) in contents.iter().zip(&mut answers) {
-            *is_available &= !self.generate_outage();
-            if *is_available {
-                self.log.confirmation_times.lock().insert(content.root, self.world.get_time());
-            } else {
-                self.log.denied_roots.lock().insert(content.root);
+        for ((_, content), presence) in contents.iter().zip(&mut answers) {
+            if self.generate_outage() {
+                *presence = Presence::Absent;
+            }
+            match presence {
+                Presence::Present => _ = self.log.confirmation_times.lock().insert(content.root, self.world.get_time()),
+                Presence::Absent => _ = self.log.denied_roots.lock().insert(content.root),
+                Presence::Unknown => {}
             }
         }
         answers

@@ -1,15 +1,18 @@
 //! Whether content can be fetched now, and which servers hold it.
 
+mod site_queries;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
 use futures::StreamExt;
-use futures::future::join_all;
+use futures::channel::oneshot;
+use futures::future::{Shared, join_all};
 use futures::stream::FuturesUnordered;
 use hashlink::LruCache;
-use meshdrive_core::content::{Availability, Content, Holder, REPLICA_COUNT, StripeSet, TreeRoot};
+use meshdrive_core::content::{Availability, Content, Holder, Presence, REPLICA_COUNT, StripeSet, TreeRoot};
 use meshdrive_core::environment::MonotonicTime;
 use meshdrive_core::ids::{FileKey, PeerId};
 use parking_lot::Mutex;
@@ -35,6 +38,10 @@ struct Confirmations {
     /// Stripes without any chunk.
     empty_stripes: StripeSet,
     next_search_at: MonotonicTime,
+    /// Whether every live server has answered the search that set `next_search_at`.
+    is_search_complete: bool,
+    /// Completes when the last request to the holders that other checks may share has ended.
+    shared_request: Option<Shared<oneshot::Receiver<()>>>,
     /// All batches of a download fail together, and one search serves them.
     next_download_search_at: MonotonicTime,
 }
@@ -54,9 +61,15 @@ struct Query {
     missing: StripeSet,
     /// The live servers whose statements no longer count.
     likely_holders: Vec<PeerId>,
+    /// Whether every live server has answered, so that none holds the `missing` stripes.
+    is_absent: bool,
 }
 
 impl Query {
+    fn new(tree: (FileKey, TreeRoot), missing: StripeSet, likely_holders: Vec<PeerId>) -> Self {
+        Self { tree, missing, likely_holders, is_absent: false }
+    }
+
     fn is_resolved(&self) -> bool {
         self.missing.0 == 0
     }
@@ -64,11 +77,24 @@ impl Query {
 
 #[async_trait]
 impl Availability for BlockService {
-    async fn check_contents(&self, contents: &[(FileKey, Content)], timeout: Duration) -> Vec<bool> {
+    async fn check_contents(&self, contents: &[(FileKey, Content)], timeout: Duration) -> Vec<Presence> {
         let deadline = self.environment.get_time().saturating_add(timeout);
-        let mut trees = self.find_held_stripes(contents, timeout).await;
+        let mut queries = self.build_remote_queries(contents).await;
+        if !timeout.is_zero() && !queries.iter().all(Query::is_resolved) {
+            self.environment
+                .run_with_timeout(timeout, Box::pin(self.resolve_for_site(&mut queries, deadline)))
+                .await
+                .ok();
+        }
+        let mut trees = Vec::from_iter(queries.iter().map(|query| (query.tree.1, StripeSet(!query.missing.0))));
         self.add_site_stripes(&mut trees, self.environment.get_remaining_time(deadline)).await;
-        trees.into_iter().map(|(_, stripes)| stripes == StripeSet::ALL).collect()
+        let has_timed_out = self.environment.get_time() >= deadline;
+        let get_presence = |((_, stripes), query): ((TreeRoot, StripeSet), Query)| match stripes {
+            StripeSet::ALL => Presence::Present,
+            _ if query.is_absent && !has_timed_out => Presence::Absent,
+            _ => Presence::Unknown,
+        };
+        trees.into_iter().zip(queries).map(get_presence).collect()
     }
 
     fn prefetch_recent_content(self: Arc<Self>, file_key: FileKey) {
@@ -83,12 +109,18 @@ impl BlockService {
         contents: &[(FileKey, Content)],
         timeout: Duration,
     ) -> Vec<(TreeRoot, StripeSet)> {
+        let mut queries = self.build_remote_queries(contents).await;
+        self.resolve_queries(&mut queries, timeout).await;
+        queries.iter().map(|query| (query.tree.1, StripeSet(!query.missing.0))).collect()
+    }
+
+    /// Like [`Self::build_queries`], and also subtracts the stripes that this peer stores.
+    async fn build_remote_queries(&self, contents: &[(FileKey, Content)]) -> Vec<Query> {
         let mut queries = self.build_queries(contents.iter().map(|(file_key, content)| (*file_key, content)));
         for query in queries.iter_mut().filter(|query| !query.is_resolved()) {
             query.missing.0 &= !self.find_local_stripes(query.tree.1).await.0;
         }
-        self.resolve_queries(&mut queries, timeout).await;
-        queries.iter().map(|query| (query.tree.1, StripeSet(!query.missing.0))).collect()
+        queries
     }
 
     pub(crate) async fn handle_confirm(self: Arc<Self>, _sender: PeerId, request: ConfirmRequest) -> ConfirmReply {
@@ -133,8 +165,7 @@ impl BlockService {
     ) -> bool {
         let holders = content.list_tree_holders().into_iter().map(|holder| holder.peer);
         let likely_holders = holders.filter(|&peer| self.liveness.is_live(peer)).collect();
-        let mut queries =
-            [Query { tree: (file_key, content.root), missing: StripeSet(!own_stripes.0), likely_holders }];
+        let mut queries = [Query::new((file_key, content.root), StripeSet(!own_stripes.0), likely_holders)];
         self.resolve_queries(&mut queries, timeout).await;
         queries[0].is_resolved()
     }
@@ -193,12 +224,14 @@ impl BlockService {
     /// Asks the likely holders and then all servers. After `timeout`, the remaining queries stay unresolved.
     async fn resolve_queries(&self, queries: &mut [Query], timeout: Duration) {
         if !timeout.is_zero() && !queries.iter().all(Query::is_resolved) {
-            let confirmation = async {
-                self.request_confirmations(queries, |query| query.likely_holders.clone()).await;
-                self.search_servers(queries).await;
-            };
-            self.environment.run_with_timeout(timeout, confirmation).await.ok();
+            let mut queries = Vec::from_iter(queries);
+            self.environment.run_with_timeout(timeout, self.ask_servers(&mut queries)).await.ok();
         }
+    }
+
+    async fn ask_servers(&self, queries: &mut [&mut Query]) {
+        self.request_confirmations(queries, |query| query.likely_holders.clone()).await;
+        self.search_servers(queries).await;
     }
 
     /// Asks `server` which stripes of each of `trees` it holds completely, empty ones included. Returns `None` if it does
@@ -249,8 +282,7 @@ impl BlockService {
             }
             entry.next_download_search_at = now + SEARCH_INTERVAL;
         }
-        self.search_servers(&mut [Query { tree: (file_key, root), missing: stripes, likely_holders: Vec::new() }])
-            .await;
+        self.search_servers(&mut [&mut Query::new((file_key, root), stripes, Vec::new())]).await;
     }
 
     fn build_query(&self, file_key: FileKey, content: &Content) -> Query {
@@ -263,7 +295,7 @@ impl BlockService {
         let outage = Outage::new(&topology, &*self.liveness, self.environment.get_time());
         let build_query = |(file_key, content): (FileKey, &Content)| {
             let tree = (file_key, content.root);
-            let mut query = Query { tree, missing: StripeSet::ALL, likely_holders: Vec::new() };
+            let mut query = Query::new(tree, StripeSet::ALL, Vec::new());
             let (confirmations, empty_stripes, void_time) = (self.confirmations.0.lock().get(&tree))
                 .map(|entry| (entry.holders.clone(), entry.empty_stripes, entry.void_time))
                 .unwrap_or_default();
@@ -317,48 +349,65 @@ impl BlockService {
     }
 
     /// Asks every live server, because repair may have moved the content to any of them.
-    async fn search_servers(&self, queries: &mut [Query]) {
-        let mut servers: Vec<PeerId> = self.get_topology().iterate_servers().map(|server| server.id).collect();
-        servers.retain(|&server| server != self.environment.peer_id && self.liveness.is_live(server));
-        let started_at = self.environment.get_time();
+    async fn search_servers(&self, queries: &mut [&mut Query]) {
+        let (servers, started_at) = (self.list_other_live_servers(), self.environment.get_time());
         let list_servers = |query: &Query| match self.confirmations.0.lock().get(&query.tree) {
             Some(entry) if entry.next_search_at > started_at => Vec::new(),
             _ => servers.clone(),
         };
-        self.request_confirmations(queries, list_servers).await;
+        let is_complete = self.request_confirmations(queries, list_servers).await;
         let mut cache = self.confirmations.0.lock();
-        for query in queries.iter().filter(|query| !query.is_resolved()) {
+        for query in queries.iter_mut().filter(|query| !query.is_resolved()) {
             let entry = cache.entry(query.tree).or_insert_with(Confirmations::default);
             if entry.next_search_at <= started_at {
-                entry.next_search_at = self.environment.get_time() + SEARCH_INTERVAL;
+                (entry.next_search_at, entry.is_search_complete) =
+                    (self.environment.get_time() + SEARCH_INTERVAL, is_complete);
             }
+            query.is_absent = is_complete && entry.is_search_complete;
         }
     }
 
+    fn list_other_live_servers(&self) -> Vec<PeerId> {
+        let mut servers: Vec<PeerId> = self.get_topology().iterate_servers().map(|server| server.id).collect();
+        servers.retain(|&server| server != self.environment.peer_id && self.liveness.is_live(server));
+        servers
+    }
+
     /// Sends one request to each server that `list_servers` names for an unresolved query. Returns as soon as all
-    /// queries are resolved.
-    async fn request_confirmations(&self, queries: &mut [Query], list_servers: impl Fn(&Query) -> Vec<PeerId>) {
+    /// queries are resolved. Returns `false` if a request has failed.
+    async fn request_confirmations(
+        &self,
+        queries: &mut [&mut Query],
+        list_servers: impl Fn(&Query) -> Vec<PeerId>,
+    ) -> bool {
         let mut indexes_by_server = BTreeMap::<PeerId, Vec<usize>>::new();
         for (index, query) in queries.iter().enumerate().filter(|(_, query)| !query.is_resolved()) {
             list_servers(query).into_iter().for_each(|server| indexes_by_server.entry(server).or_default().push(index));
         }
         let (time, roster_version) = (self.environment.get_time(), self.get_topology().roster.version);
-        let mut replies = FuturesUnordered::new();
+        let (mut replies, mut is_complete) = (FuturesUnordered::new(), true);
         for (server, indexes) in indexes_by_server {
             let trees: Vec<_> = indexes.iter().map(|&index| queries[index].tree).collect();
             replies.push(async move { (indexes, self.confirm_shares(server, &trees).await.unwrap_or_default()) });
         }
-        while !queries.iter().all(Query::is_resolved)
+        while !queries.iter().all(|query| query.is_resolved())
             && let Some((indexes, holders)) = replies.next().await
         {
-            let mut cache = self.confirmations.0.lock();
+            is_complete &= !holders.is_empty();
             for (index, (holder, empty_stripes)) in indexes.into_iter().zip(holders) {
-                queries[index].missing.0 &= !(holder.stripes.0 | empty_stripes.0);
-                let entry = cache.entry(queries[index].tree).or_insert_with(Confirmations::default);
-                entry.empty_stripes.0 |= empty_stripes.0;
-                entry.holders.retain(|other| other.holder.peer != holder.peer);
-                entry.holders.extend((holder.stripes.0 != 0).then_some(Confirmation { holder, time, roster_version }));
+                self.add_confirmation(queries[index], Confirmation { holder, time, roster_version }, empty_stripes);
             }
         }
+        is_complete
+    }
+
+    /// Subtracts the stripes of `confirmation` and `empty_stripes` from `query`, and caches both.
+    fn add_confirmation(&self, query: &mut Query, confirmation: Confirmation, empty_stripes: StripeSet) {
+        let (mut cache, holder) = (self.confirmations.0.lock(), confirmation.holder);
+        query.missing.0 &= !(holder.stripes.0 | empty_stripes.0);
+        let entry = cache.entry(query.tree).or_insert_with(Confirmations::default);
+        entry.empty_stripes.0 |= empty_stripes.0;
+        entry.holders.retain(|other| other.holder.peer != holder.peer);
+        entry.holders.extend((holder.stripes.0 != 0).then_some(confirmation));
     }
 }

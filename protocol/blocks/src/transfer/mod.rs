@@ -137,6 +137,7 @@ impl BlockService {
         environment.serve(&block_service, Self::handle_missing_objects);
         environment.serve(&block_service, Self::handle_locate);
         environment.serve(&block_service, Self::handle_confirm);
+        environment.serve(&block_service, Self::handle_find_holders);
         environment.serve(&block_service, Self::handle_find_copies);
         environment.serve(&block_service, Self::handle_find_objects);
         environment.serve(&block_service, Self::handle_push);

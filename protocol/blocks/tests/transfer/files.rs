@@ -117,6 +117,7 @@ impl TestPeer {
 
     pub async fn is_available(&self, file: &SavedFile) -> bool {
         self.block_service.check_contents(&[(FILE_KEY, file.content.clone())], TIMEOUT).await[0]
+            == meshdrive_core::content::Presence::Present
     }
 }
 

@@ -120,13 +120,14 @@ impl ChangeFeed {
         watchers
     }
 
+    /// Returns the index of the new watcher, and its stream.
     pub fn add_watcher(
         &self,
         tree: DirectoryId,
         path_keys: Vec<FileKey>,
         prefix: Option<String>,
         visibility: Visibility,
-    ) -> Result<BoxStream<'static, (FileKey, Entry)>, ReadError> {
+    ) -> Result<(u64, BoxStream<'static, (FileKey, Entry)>), ReadError> {
         let mut watchers = self.lock_watchers();
         if watchers.len() == MAX_WATCHED_TREES {
             return Err(ReadError::Unavailable(format!(
@@ -134,16 +135,9 @@ impl ChangeFeed {
             )));
         }
         let (events, mut receiver) = mpsc::channel(MAX_BACKLOG);
-        watchers.push(Watcher {
-            index: self.added_count.fetch_add(1, Ordering::Relaxed),
-            tree,
-            first_tree: tree,
-            path_keys,
-            prefix,
-            visibility,
-            events,
-        });
-        Ok(poll_fn(move |context| receiver.poll_recv(context)).map(Arc::unwrap_or_clone).boxed())
+        let index = self.added_count.fetch_add(1, Ordering::Relaxed);
+        watchers.push(Watcher { index, tree, first_tree: tree, path_keys, prefix, visibility, events });
+        Ok((index, poll_fn(move |context| receiver.poll_recv(context)).map(Arc::unwrap_or_clone).boxed()))
     }
 
     pub fn list_watched_trees(&self) -> BTreeSet<DirectoryId> {
@@ -162,6 +156,29 @@ impl ChangeFeed {
             (watcher.tree, watcher.path_keys, is_widened) = (DirectoryId::ROOT, Vec::new(), true);
         }
         is_widened
+    }
+
+    /// Returns the first and the current tree of the watcher `index`, unless its stream has ended.
+    pub fn get_watcher_trees(&self, index: u64) -> Option<(DirectoryId, DirectoryId)> {
+        let watchers = self.lock_watchers();
+        watchers.iter().find(|watcher| watcher.index == index).map(|watcher| (watcher.first_tree, watcher.tree))
+    }
+
+    /// Makes the watcher `index` follow `path_keys` too, if they lead through its tree. Returns whether they do.
+    pub fn extend_watcher_path(&self, index: u64, path_keys: &[FileKey]) -> bool {
+        let mut watchers = self.lock_watchers();
+        let is_above = |watcher: &Watcher| {
+            watcher.tree == DirectoryId::ROOT || path_keys.iter().any(|key| key.directory == watcher.tree)
+        };
+        let watcher = watchers.iter_mut().find(|watcher| watcher.index == index && is_above(watcher));
+        watcher.map(|watcher| watcher.path_keys = path_keys.to_vec()).is_some()
+    }
+
+    /// Moves the watcher `index` to `tree`, unless it has been widened since it got `path_keys`.
+    pub fn narrow_watcher(&self, index: u64, path_keys: &[FileKey], tree: DirectoryId) {
+        let mut watchers = self.lock_watchers();
+        let watcher = watchers.iter_mut().find(|watcher| watcher.index == index && watcher.path_keys == path_keys);
+        watcher.into_iter().for_each(|watcher| watcher.tree = tree);
     }
 
     pub fn add_lease_watcher(&self) -> BoxStream<'static, (FileKey, Entry)> {

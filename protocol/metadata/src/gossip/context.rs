@@ -1,6 +1,6 @@
 //! The services that every part of `gossip` uses.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use event_listener::Event;
@@ -84,11 +84,18 @@ impl Context {
     }
 
     /// Returns the directories above `file_keys`, or `None` if the record of one has not arrived yet.
-    pub fn collect_ancestors(&self, mut file_keys: Vec<FileKey>) -> Option<BTreeSet<DirectoryId>> {
+    ///
+    /// A directory without a record counts as being in the log that `assumed_logs` has for it.
+    pub fn collect_ancestors(
+        &self,
+        mut file_keys: Vec<FileKey>,
+        assumed_logs: &BTreeMap<DirectoryId, FileKey>,
+    ) -> Option<BTreeSet<DirectoryId>> {
         let mut ancestors = BTreeSet::from([DirectoryId::ROOT]);
         while let Some(FileKey { directory, .. }) = file_keys.pop() {
             if !directory.is_internal() && ancestors.insert(directory) {
-                file_keys.extend(Some(self.heads.find_directory_logs(directory)).filter(|logs| !logs.is_empty())?);
+                let logs = self.heads.find_directory_logs(directory);
+                file_keys.extend(if logs.is_empty() { vec![*assumed_logs.get(&directory)?] } else { logs });
             }
         }
         Some(ancestors)

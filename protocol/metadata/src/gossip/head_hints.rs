@@ -200,7 +200,7 @@ impl HeadHints {
             }
             // The record of a new directory may arrive after its hints.
             let is_watched = || {
-                let ancestors = self.context.collect_ancestors(vec![get_key(NameHash([0; _]))]);
+                let ancestors = self.context.collect_ancestors(vec![get_key(NameHash([0; _]))], &BTreeMap::new());
                 ancestors.is_none_or(|ancestors| !ancestors.is_disjoint(&watched_trees))
             };
             if is_read || !watched_trees.is_empty() && is_watched() {

@@ -47,10 +47,23 @@ impl Hedger {
     /// Returns the first reply that satisfies `is_final`, or else the last reply.
     pub async fn call_any<R: Request + Sync>(
         &self,
+        servers: Vec<PeerId>,
+        request: &R,
+        timing: HedgeTiming,
+        is_final: impl Fn(&R::Reply) -> bool,
+    ) -> Option<(PeerId, R::Reply)> {
+        self.call_with_hedge(servers, request, timing, is_final, |_, delay| self.environment.sleep(delay)).await
+    }
+
+    /// Like [`Self::call_any`], but a reply is late when the result of `wait_for_hedge` completes. That gets the server and
+    /// the time that it may take if it is healthy.
+    pub async fn call_with_hedge<R: Request + Sync, H: Future<Output = ()>>(
+        &self,
         mut servers: Vec<PeerId>,
         request: &R,
         timing: HedgeTiming,
         is_final: impl Fn(&R::Reply) -> bool,
+        wait_for_hedge: impl Fn(PeerId, Duration) -> H,
     ) -> Option<(PeerId, R::Reply)> {
         let environment = &self.environment;
         let start_time = environment.get_time();
@@ -70,7 +83,7 @@ impl Hedger {
                 reply => last_reply.lock().replace((server, reply)).and(None),
             };
             let result = environment.call(server, request, environment.get_remaining_time(deadline)).map(select_reply);
-            let hedge = environment.sleep(timing.service_time + self.liveness.estimate_round_trip(server) * 3 / 2);
+            let hedge = wait_for_hedge(server, timing.service_time + self.liveness.estimate_round_trip(server) * 3 / 2);
             Some(Attempt { result, hedge, hedges_on_failure: true })
         };
         let Some((index, reply)) = run_hedged(start_attempt).await else { return last_reply.lock().take() };

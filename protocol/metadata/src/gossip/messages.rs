@@ -311,8 +311,9 @@ pub(crate) struct Poll {
     pub may_hold: bool,
     /// A higher value than before asks for a new quorum sync of that scope.
     pub sync_requests: BTreeMap<Scope, u64>,
-    /// Whether another server has been first to deliver changes, so that this one may send watched changes in batches.
-    pub is_standby: bool,
+    /// The other server that has been first to deliver changes, if any. This one is then a *standby*, and may delay the
+    /// watched changes that the primary has too.
+    pub primary_server: Option<PeerId>,
     pub usage_cursor: Option<UsageCursor>,
 }
 

@@ -144,6 +144,7 @@ impl MetadataReader {
     fn handle_change(&self, &HeadChange { head, previous_head, is_pulled }: &HeadChange) {
         self.context.metrics.pulled_heads.inc_by(u64::from(is_pulled));
         let Some(file_key) = head.get_file_key() else { return };
+        self.visibility_filter.record_voters(file_key, head);
         let committed_intents =
             self.view.intents.observe_head(head, previous_head.map(|previous_head| &**previous_head));
         let change = Change::new(head, previous_head, committed_intents);
@@ -154,7 +155,8 @@ impl MetadataReader {
         dependent_keys.iter().for_each(|&dependent_key| self.view.publish_stored(dependent_key));
         self.source.handle_change(file_key, &change);
         let part_keys = head.entry.iter().flat_map(iterate_other_parts).map(|(part_key, _)| part_key);
-        for changed_key in part_keys.chain([file_key]).chain(dependent_keys) {
+        let primary_key = head.get_intent().map(|intent| intent.primary);
+        for changed_key in part_keys.chain([file_key]).chain(primary_key).chain(dependent_keys) {
             self.signals.get_signal(changed_key).notify(usize::MAX);
         }
     }
@@ -218,11 +220,10 @@ impl MetadataReader {
         ControlFlow::Break(match self.evaluate_file(file_key, coverage, read).await {
             Verdict::Absent if min_version == 0 => Ok(None),
             Verdict::Visible(entry) | Verdict::Pinned(entry) if entry.version >= min_version => Ok(Some(entry)),
-            Verdict::Blocked(entry, Blocker::Content | Blocker::OtherPart | Blocker::Deferred)
-                if !read.policy.needs_content && entry.version >= min_version =>
-            {
-                Ok(Some(entry))
-            }
+            Verdict::Blocked(
+                entry,
+                Blocker::Content | Blocker::UnconfirmedContent | Blocker::OtherPart | Blocker::Deferred,
+            ) if !read.policy.needs_content && entry.version >= min_version => Ok(Some(entry)),
             Verdict::Blocked(entry, blocker) if read.is_offline() || has_expired() => {
                 Err(ReadError::Unavailable(format!("version {} is unavailable: {blocker}", entry.version)))
             }
@@ -239,6 +240,14 @@ impl MetadataReader {
     /// Returns whether a read of `file_key` on this peer begins with a request to its servers.
     pub fn needs_lookup(&self, file_key: FileKey) -> bool {
         !self.context.has_volume_root(file_key) && self.source.needs_lookup(file_key)
+    }
+
+    /// Makes a laptop look up the logs of a path in one request, which the reads of those logs then share.
+    pub(crate) fn prefetch_path(&self, path_keys: &[FileKey]) {
+        let is_known = |file_key: &FileKey| {
+            self.context.knows_volume(file_key.directory) && !self.context.has_volume_root(*file_key)
+        };
+        self.source.prefetch_path(&Vec::from_iter(path_keys.iter().copied().filter(is_known)));
     }
 
     /// Makes a laptop fetch its servers' heads of `file_keys`, if it can within `timeout`.
@@ -407,6 +416,18 @@ impl MetadataReader {
         visibility: Visibility,
         timeout: Duration,
     ) -> Result<BoxStream<'static, (FileKey, Entry)>, ReadError> {
+        Ok(self.add_watcher(directory, path_keys, prefix, visibility, timeout).await?.1)
+    }
+
+    /// Like [`MetadataReader::watch_path`], and also returns the watcher's index for [`Self::narrow_watcher`].
+    pub(crate) async fn add_watcher(
+        &self,
+        directory: DirectoryId,
+        path_keys: Vec<FileKey>,
+        prefix: Option<String>,
+        visibility: Visibility,
+        timeout: Duration,
+    ) -> Result<(u64, BoxStream<'static, (FileKey, Entry)>), ReadError> {
         let deadline = self.context.environment.get_time().saturating_add(timeout);
         // The first wait keeps the catch-up's old versions out of the stream, and the second covers the new tree.
         let scope = match directory {
@@ -417,6 +438,38 @@ impl MetadataReader {
         let stream = self.feed.add_watcher(directory, path_keys, prefix, visibility)?;
         self.source.wait_for_feed(scope, Some(directory), deadline).await?;
         Ok(stream)
+    }
+
+    /// Restricts the watcher `index` to the last of `directories`, which are in the logs `path_keys`. It changes nothing if
+    /// one of them has left its log, or the feed cannot be flushed.
+    pub(crate) async fn narrow_watcher(&self, index: u64, path_keys: &[FileKey], directories: &[DirectoryId]) {
+        let Some(((first_tree, old_tree), &tree)) = self.feed.get_watcher_trees(index).zip(directories.last()) else {
+            return;
+        };
+        let scope = self.context.get_scope(tree);
+        let is_covered = first_tree == DirectoryId::ROOT || self.context.get_scope(first_tree) == scope;
+        let has_directory = |(&file_key, &directory): (&FileKey, &DirectoryId)| {
+            self.context.heads.get_head(LogId::File(file_key)).is_some_and(|head| {
+                let mut entries = head.entry.iter().chain(head.get_intent().map(|intent| &intent.entry));
+                entries.all(|entry| entry.directory_id == Some(directory))
+            })
+        };
+        // The heads show the earlier displacements, and a later one widens the watcher.
+        if tree == old_tree
+            || !is_covered
+            || !self.feed.extend_watcher_path(index, path_keys)
+            || !path_keys.iter().zip(directories).all(has_directory)
+        {
+            return;
+        }
+        // A lagging server must still send the versions of the directories that had this path meanwhile.
+        let deadline = self.context.environment.get_time() + DEFAULT_TIMEOUT;
+        for scope in BTreeSet::from([self.context.get_scope(first_tree), scope]) {
+            if !self.source.flush_feed(scope, deadline).await {
+                return;
+            }
+        }
+        self.feed.narrow_watcher(index, path_keys, tree);
     }
 
     /// Returns the scope that a stream of the whole drive begins with: the hash shards or, if those are cut off, a home.

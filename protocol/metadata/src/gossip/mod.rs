@@ -33,6 +33,7 @@ mod proposals;
 mod reported_usage;
 mod scopes;
 mod server;
+mod skipped_versions;
 mod source;
 mod topology;
 mod undo;

@@ -1,13 +1,17 @@
 //! The one difference between a server's reads and a laptop's: how the local heads become fit to read.
 
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
 use async_trait::async_trait;
 use meshdrive_core::environment::MonotonicTime;
-use meshdrive_core::ids::{DirectoryId, FileKey, NameHash, RosterVersion, ShardId};
+use meshdrive_core::ids::{DirectoryId, FileKey, NameHash, RosterVersion, ShardId, Version};
 use meshdrive_core::volumes::Scope;
 
 use crate::gossip::ReadError;
 use crate::gossip::messages::{Change, Coverage, PartRange};
 use crate::gossip::policy::Read;
+use crate::gossip::skipped_versions::SkippedVersions;
 
 /// The part of a directory whose local heads may be listed.
 pub(crate) struct CoveredPage {
@@ -28,6 +32,9 @@ pub(crate) trait HeadSource: Send + Sync {
         false
     }
 
+    /// Starts one lookup for those of `path_keys` that need any. They are the logs of a path, from the root downward.
+    fn prefetch_path(&self, _path_keys: &[FileKey]) {}
+
     /// Updates at most `limit` heads of `directory` that follow `after`.
     async fn refresh_page(
         &self,
@@ -42,6 +49,14 @@ pub(crate) trait HeadSource: Send + Sync {
 
     /// Stores what this laptop's servers say of the first `ranges`, and returns the number of their answers.
     async fn refresh_closures(&self, ranges: &[PartRange], read: Read) -> usize;
+
+    /// Returns `versions` of `file_key`, which the feed has skipped, or `None` if nobody has supplied them in time.
+    async fn read_skipped_versions(
+        &self,
+        file_key: FileKey,
+        versions: RangeInclusive<Version>,
+        timeout: Duration,
+    ) -> Option<SkippedVersions>;
 
     fn get_coverage(&self, file_key: FileKey) -> Coverage;
 

@@ -1,6 +1,7 @@
 //! Streams visible versions with their paths.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -16,6 +17,8 @@ use crate::namespace::{FileVersion, Namespace};
 
 /// The search for a directory can miss it while it is being moved.
 const MAX_PATH_ATTEMPTS: usize = 3;
+/// The mean time between the attempts to narrow a watcher that covers more than the directory of its prefix.
+const NARROWING_INTERVAL: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Delivery {
@@ -125,9 +128,13 @@ impl Namespace {
         let path = &prefix.rsplit_once('/').and_then(|(parent, _)| parent.parse().ok()).unwrap_or_default();
         let watch_path = async |directory, path_keys| {
             let prefix = (delivery == Delivery::Events).then(|| fold_name(prefix));
-            let entries =
-                self.metadata_reader.watch_path(directory, path_keys, prefix, Visibility::Peek, DEFAULT_TIMEOUT);
-            DriveResult::Ok(self.open_versions(entries.await.map_err(convert_read_error)?))
+            let watcher =
+                self.metadata_reader.add_watcher(directory, path_keys, prefix, Visibility::Peek, DEFAULT_TIMEOUT);
+            let (index, entries) = watcher.await.map_err(convert_read_error)?;
+            if DrivePath::iterate_names(path).next().is_some() {
+                self.environment.spawn(self.clone().follow_path(index, DrivePath::clone(path)));
+            }
+            DriveResult::Ok(self.open_versions(entries))
         };
         let (path_keys, directories) = self.resolve_directories(path).await?;
         let versions = watch_path(directories.last().copied().unwrap_or(DirectoryId::ROOT), path_keys.clone()).await?;
@@ -138,9 +145,35 @@ impl Namespace {
         watch_path(DirectoryId::ROOT, Vec::new()).await
     }
 
+    /// Keeps the watcher `index` at the deepest existing directory of `path`, until its stream ends. A move widens it to
+    /// the whole drive, and it begins above a directory that is missing.
+    async fn follow_path(self: Arc<Self>, index: u64, path: DrivePath) {
+        let policy =
+            ReadPolicy { visibility: Visibility::Peek, ..ReadPolicy::new(Consistency::Local, DEFAULT_TIMEOUT) };
+        let mut final_tree = None;
+        loop {
+            self.environment.sleep(self.environment.generate_jitter(NARROWING_INTERVAL)).await;
+            let Some((_, tree)) = self.metadata_reader.feed.get_watcher_trees(index) else { return };
+            if final_tree != Some(tree)
+                && let Ok((path_keys, directories)) = self.read_directories(&path, policy).await
+            {
+                self.metadata_reader.narrow_watcher(index, &path_keys, &directories).await;
+                final_tree = directories.last().copied().filter(|_| directories.len() == path.iterate_names().count());
+            }
+        }
+    }
+
     /// Returns the logs and the IDs of the existing directories on `path`.
     pub async fn resolve_directories(&self, path: &DrivePath) -> DriveResult<(Vec<FileKey>, Vec<DirectoryId>)> {
-        let components = self.resolve_path(path, ReadPolicy::new(Consistency::Local, DEFAULT_TIMEOUT)).await?;
+        self.read_directories(path, ReadPolicy::new(Consistency::Local, DEFAULT_TIMEOUT)).await
+    }
+
+    async fn read_directories(
+        &self,
+        path: &DrivePath,
+        policy: ReadPolicy,
+    ) -> DriveResult<(Vec<FileKey>, Vec<DirectoryId>)> {
+        let components = self.resolve_path(path, policy).await?;
         let describe_component =
             |component: &Component| Some((component.location.file_key, component.get_directory_id()?));
         Ok(components.iter().map_while(describe_component).unzip())

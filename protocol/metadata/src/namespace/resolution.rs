@@ -179,8 +179,26 @@ impl Namespace {
     }
 
     /// On a laptop, starts the lookups of the components of `path` below the first that needs one. They then share its
-    /// round trip. An unknown directory is assumed to have the ID of a new one, so below a moved one it gains nothing.
-    pub(crate) fn prefetch_path(&self, path: &DrivePath, timeout: Duration) -> Option<()> {
+    /// request. An unknown directory is assumed to have the ID of a new one, so below a moved one it gains nothing.
+    pub(crate) fn prefetch_path(&self, path: &DrivePath, timeout: Duration) {
+        let path_keys = self.predict_unknown_keys(path).unwrap_or_default();
+        if path_keys.len() > 1 {
+            self.metadata_reader.prefetch_path(&path_keys);
+        }
+        self.prefetch_entries(&path_keys, timeout);
+    }
+
+    /// Starts a read of each of `path_keys` after the first.
+    pub(crate) fn prefetch_entries(&self, path_keys: &[FileKey], timeout: Duration) {
+        let policy = ReadPolicy { visibility: Visibility::Peek, ..ReadPolicy::new(Consistency::Offline, timeout) };
+        for &file_key in path_keys.iter().skip(1) {
+            let metadata_reader = self.metadata_reader.clone();
+            self.environment.spawn(async move { drop(metadata_reader.get_entry(file_key, policy).await) });
+        }
+    }
+
+    /// On a laptop, returns the probable logs of `path` from the first that needs a lookup.
+    pub(crate) fn predict_unknown_keys(&self, path: &DrivePath) -> Option<Vec<FileKey>> {
         self.roster.get_roster().get_peer(self.environment.peer_id).filter(|peer| peer.kind == PeerKind::Laptop)?;
         let mut names = path.iterate_names().peekable();
         let predict_child = |parent: FileKey, name| {
@@ -194,13 +212,8 @@ impl Namespace {
         while names.peek().is_some() && !self.metadata_reader.needs_lookup(file_key) {
             file_key = predict_child(file_key, names.next()?)?;
         }
-        let policy = ReadPolicy { visibility: Visibility::Peek, ..ReadPolicy::new(Consistency::Offline, timeout) };
-        for name in names.take(MAX_PREFETCHED_COMPONENTS) {
-            file_key = predict_child(file_key, name)?;
-            let metadata_reader = self.metadata_reader.clone();
-            self.environment.spawn(async move { drop(metadata_reader.get_entry(file_key, policy).await) });
-        }
-        Some(())
+        let mut names = names.take(MAX_PREFETCHED_COMPONENTS);
+        Some(std::iter::successors(Some(file_key), |&parent| predict_child(parent, names.next()?)).collect())
     }
 
     /// Resolves the components of `path`, up to and including the first that cannot be entered.

@@ -97,10 +97,10 @@ impl Namespace {
         Some((record.slot, version.transpose().ok()?.filter(FileVersion::is_file)))
     }
 
-    /// Like [`Self::prefetch_path`]. A busy peer omits the file itself: see [`PendingWrite::predict_head`].
+    /// Like [`Self::prefetch_path`], in separate requests. A busy peer omits the file itself: see [`PendingWrite::predict_head`].
     pub(crate) fn prefetch_write_path(&self, path: &DrivePath, timeout: Duration) {
         let parent = self.consensus.proposer.is_busy().then(|| path.split_last()).flatten().map(|(parent, _)| parent);
-        self.prefetch_path(parent.as_ref().unwrap_or(path), timeout);
+        self.prefetch_entries(&self.predict_unknown_keys(parent.as_ref().unwrap_or(path)).unwrap_or_default(), timeout);
     }
 
     pub(crate) fn begin_write_at(

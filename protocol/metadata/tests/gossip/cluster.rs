@@ -8,7 +8,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use meshdrive_consensus::heads::HeadStore;
 use meshdrive_consensus::paxos::Consensus;
-use meshdrive_core::content::{Availability, Content, NoContent};
+use meshdrive_core::content::{Availability, Content, NoContent, Presence};
 use meshdrive_core::environment::{Environment, Method};
 use meshdrive_core::ids::{DirectoryId, FileKey, ObjectId, PeerId, Version};
 use meshdrive_core::interface::Consistency;
@@ -78,20 +78,24 @@ struct ScriptedAvailability {
     unavailable_roots: Mutex<BTreeSet<ObjectId>>,
     /// If set, the check of an unavailable root takes its whole timeout on this clock.
     stalled_environment: Mutex<Option<Environment>>,
+    /// If set, the check of an unavailable root fails at once, as when its holder answers no ping.
+    has_silent_holders: Mutex<bool>,
     prefetched_files: Mutex<Vec<FileKey>>,
 }
 
 #[async_trait]
 impl Availability for ScriptedAvailability {
-    async fn check_contents(&self, contents: &[(FileKey, Content)], timeout: Duration) -> Vec<bool> {
+    async fn check_contents(&self, contents: &[(FileKey, Content)], timeout: Duration) -> Vec<Presence> {
         let results = Vec::from_iter(
             contents.iter().map(|(_, content)| !self.unavailable_roots.lock().contains(&content.root.id)),
         );
         let environment = self.stalled_environment.lock().clone();
+        let failure =
+            if environment.is_some() || *self.has_silent_holders.lock() { Presence::Unknown } else { Presence::Absent };
         if let Some(environment) = environment.filter(|_| results.contains(&false)) {
             environment.sleep(timeout).await;
         }
-        results
+        results.into_iter().map(|is_available| if is_available { Presence::Present } else { failure }).collect()
     }
 
     fn prefetch_recent_content(self: Arc<Self>, file_key: FileKey) {
@@ -209,6 +213,11 @@ impl Cluster {
     /// Makes each check of unavailable content time out.
     pub fn stall_content_checks(&self, peer: PeerId) {
         *self.availability.stalled_environment.lock() = Some(self.get_peer(peer).environment.clone());
+    }
+
+    /// Makes each check of unavailable content end at once without an answer.
+    pub fn silence_holders(&self) {
+        *self.availability.has_silent_holders.lock() = true;
     }
 
     pub fn list_prefetched_files(&self) -> Vec<FileKey> {

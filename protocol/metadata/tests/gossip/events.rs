@@ -310,3 +310,19 @@ fn event_stream_waits_for_content_that_seems_unavailable_and_ends_if_it_omits_th
         assert_eq!(watcher.0.is_done(), !is_restored);
     }
 }
+
+#[test]
+fn silent_holder_ends_no_event_stream() {
+    for reader in list_readers() {
+        let (cluster, file_key) = (Cluster::start(), create_root_key("file"));
+        let (metadata_reader, prefix) = (&cluster.get_peer(reader).metadata_reader, Some(String::new()));
+        let watch = metadata_reader.watch_path(DirectoryId::ROOT, Vec::new(), prefix, Visibility::Newest, SECOND);
+        let mut watcher = Watcher(cluster.block_on(watch).unwrap().fuse());
+        cluster.silence_holders();
+        cluster.set_available(file_key, 2, false);
+        while cluster.write_file(file_key) < 3 {}
+        cluster.run_for(SECOND * 30);
+        cluster.set_available(file_key, 2, true);
+        assert_eq!(watcher.collect_events(&cluster), [1, 2, 3].map(|version| (file_key, version)));
+    }
+}

@@ -43,7 +43,7 @@ fn mutated_requests_are_harmless() {
     }
     assert_eq!(
         samples.keys().map(|method| method.0).collect::<Vec<_>>(),
-        [200, 201, 400, 401, 402, 403, 404, 405, 450, 451]
+        [200, 201, 400, 401, 402, 403, 404, 405, 420, 450, 451]
     );
 
     for messages in samples.values().cycle().take(samples.len() * MUTATIONS_PER_METHOD) {

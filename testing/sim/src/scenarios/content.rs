@@ -208,7 +208,11 @@ fn pin_during_unavailable_version(follows_deletion: bool) {
     }
     simulation.heal_network();
     simulation.set_message_filter(|message| {
-        if message.method == Method::CONFIRM_TREES { Verdict::Drop } else { Verdict::Deliver }
+        if [Method::CONFIRM_TREES, Method::FIND_HOLDERS].contains(&message.method) {
+            Verdict::Drop
+        } else {
+            Verdict::Deliver
+        }
     });
     simulation.run_for(DEFAULT_TIMEOUT);
     assert_eq!(read_version(), old_version);

@@ -1,5 +1,7 @@
 //! Event streams of a peer that lags while directories are moved.
 
+mod watchers;
+
 use std::collections::BTreeSet;
 
 use meshdrive_core::interface::{DriveStream, Etag};

@@ -208,7 +208,9 @@ fn history_and_old_version_need_no_content_of_the_newest_version() -> DriveResul
         cluster.start_peer(server);
         simulation.run_for(DEFAULT_TIMEOUT);
     }
-    deliver_only(&simulation, move |message| message.destination != reader || message.method != Method::CONFIRM_TREES);
+    deliver_only(&simulation, move |message| {
+        message.destination != reader || ![Method::CONFIRM_TREES, Method::FIND_HOLDERS].contains(&message.method)
+    });
     let (namespace, policy) =
         (&cluster.get_services(reader).unwrap().namespace, ReadPolicy::new(Consistency::Local, DEFAULT_TIMEOUT));
     simulation.block_on(async {

@@ -184,6 +184,7 @@ fn get_content(cluster: &Cluster, file_key: FileKey) -> Content {
 fn is_available(simulation: &Simulation, cluster: &Cluster, file_key: FileKey, timeout: Duration) -> bool {
     let contents = [(file_key, get_content(cluster, file_key))];
     simulation.block_on(get_laptop(cluster).block_service.check_contents(&contents, timeout))[0]
+        == meshdrive_core::content::Presence::Present
 }
 
 fn read_file(simulation: &Simulation, cluster: &Cluster, path: &str) -> DriveResult<usize> {

@@ -161,5 +161,5 @@ fn tree_is_available_without_the_holders_of_its_empty_stripes() {
     cluster.simulation.run_for(STEP_TIMEOUT / 4);
     let contents = [(file_key, Content { root: content.root, holders: Vec::new() })];
     let check = cluster.get_repair(WRITER).block_service.check_contents(&contents, STEP_TIMEOUT);
-    assert_eq!(cluster.simulation.block_on(check), [true]);
+    assert_eq!(cluster.simulation.block_on(check), [meshdrive_core::content::Presence::Present]);
 }

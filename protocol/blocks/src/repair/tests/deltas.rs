@@ -252,7 +252,7 @@ fn each_patch_takes_one_round_trip_and_passes_the_gate_without_a_message() {
         let contents = [(drive.file_key, content)];
         assert_eq!(
             drive.cluster.simulation.block_on(server.block_service.check_contents(&contents, Duration::ZERO)),
-            [true]
+            [meshdrive_core::content::Presence::Present]
         );
         drive.assert_collected();
     }
@@ -341,6 +341,7 @@ fn version_whose_voters_are_down_passes_the_gate_only_if_its_holders_have_it() {
         assert!(content.has_delta());
         server.heads.resolve_holders(drive.file_key, &mut content);
         simulation.block_on(server.block_service.check_contents(&[(drive.file_key, content)], STEP_TIMEOUT))[0]
+            == meshdrive_core::content::Presence::Present
     };
     assert!(is_available());
     simulation.crash_peer(WRITER);

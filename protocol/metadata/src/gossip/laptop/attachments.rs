@@ -279,11 +279,12 @@ impl Attachments {
             sync_requests.extend(feed.sync_request.max(sync_requests.get(&scope).copied()).map(|it| (scope, it)));
         }
         sync_requests.retain(|&scope, _| attachment.is_continuous(scope));
-        let fastest =
-            self.fastest_server.filter(|&fastest| fastest != server).and_then(|fastest| self.servers.get(&fastest));
-        let is_standby = fastest.is_some_and(|it| it.is_connected && it.feeds.values().any(|feed| feed.is_continuous));
+        let is_delivering = |it: &Attachment| it.is_connected && it.feeds.values().any(|feed| feed.is_continuous);
+        let primary_server = self
+            .fastest_server
+            .filter(|fastest| *fastest != server && self.servers.get(fastest).is_some_and(is_delivering));
         let (sequence, cursor) = (self.poll_sequence, attachment.cursor);
-        Poll { boot_id, sequence, cursor, watched_trees, may_hold, sync_requests, is_standby, usage_cursor: None }
+        Poll { boot_id, sequence, cursor, watched_trees, may_hold, sync_requests, primary_server, usage_cursor: None }
     }
 
     /// Records a reply whose heads are stored, and returns what the watchers get.

@@ -1,11 +1,12 @@
 //! A laptop's requests for heads, and the subscriptions that make most of them unnecessary.
 
 use std::collections::BTreeMap;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::channel::oneshot;
-use futures::future::Shared;
+use futures::future::{Either, Shared, join_all, select};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, stream};
 use meshdrive_consensus::heads::Voucher;
@@ -35,6 +36,10 @@ use crate::gossip::source::CoveredPage;
 const REPLY_TIMEOUT: Duration = Duration::from_millis(750);
 /// Time for a server to read one page of a directory.
 const QUERY_SERVICE_TIME: Duration = Duration::from_millis(25);
+/// A page is requested from the next server too after this time, even if its own server answers probes.
+const MAX_PAGE_DELAY: Duration = Duration::from_millis(1500);
+/// A server counts as stalled if its probe takes this multiple of the time of another server's.
+const STALL_FACTOR: u32 = 4;
 /// Time for a server at a well-connected site to run a quorum sync.
 const SYNC_SERVICE_TIME: Duration = Duration::from_millis(300);
 /// The longest pause within a reply on a congested link.
@@ -48,7 +53,7 @@ pub(super) struct LookupClient {
     marks: Arc<CoverageMarks>,
     availability: Arc<dyn Availability>,
     subscriptions: DiskMutex<Subscriptions>,
-    unanswered_lookups: Mutex<BTreeMap<Vec<FileKey>, Shared<oneshot::Receiver<()>>>>,
+    unanswered_lookups: Mutex<BTreeMap<FileKey, Shared<oneshot::Receiver<()>>>>,
 }
 
 impl LookupClient {
@@ -69,7 +74,7 @@ impl LookupClient {
         let connections = Vec::from_iter(self.list_synced_servers(shard).into_iter().map(|(_, id)| id));
         let state = self.subscriptions.lock().get_state(file_key, slot, &connections, environment.get_time());
         if state == SubscriptionState::Partial {
-            drop(self.start_lookup(&[file_key]));
+            drop(self.start_lookup(&[file_key], Some(file_key)));
         }
         state != SubscriptionState::Missing
     }
@@ -86,14 +91,21 @@ impl LookupClient {
     /// Asks all connected servers for `file_keys`, which are in one scope. The result completes at the first reply with current coverage, or
     /// after all.
     ///
-    /// Concurrent calls for the same files share one lookup: every save into a new directory asks for that directory.
-    pub fn start_lookup(self: &Arc<Self>, file_keys: &[FileKey]) -> impl Future<Output = ()> + use<> {
-        let spawn_lookup = || {
+    /// Concurrent calls for a file share one lookup: every save into a new directory asks for that directory. The content
+    /// of `read_key` may be read next.
+    pub fn start_lookup(
+        self: &Arc<Self>,
+        file_keys: &[FileKey],
+        read_key: Option<FileKey>,
+    ) -> impl Future<Output = ()> + use<> {
+        let mut lookups = self.unanswered_lookups.lock();
+        let new_keys = Vec::from_iter(file_keys.iter().copied().filter(|file_key| !lookups.contains_key(file_key)));
+        if !new_keys.is_empty() {
             let (first_reply_guard, first_reply) = oneshot::channel();
-            self.context.environment.spawn(self.clone().collect_replies(file_keys.to_vec(), first_reply_guard));
-            first_reply.shared()
-        };
-        self.unanswered_lookups.lock().entry(file_keys.to_vec()).or_insert_with(spawn_lookup).clone().map(drop)
+            lookups.extend(new_keys.iter().copied().zip(std::iter::repeat(first_reply.shared())));
+            self.context.environment.spawn(self.clone().collect_replies(new_keys, read_key, first_reply_guard));
+        }
+        join_all(Vec::from_iter(file_keys.iter().map(|file_key| lookups[file_key].clone()))).map(drop)
     }
 
     /// Returns how long a lookup waits for a reply before it also fetches the file's content, or `None` if it never does.
@@ -115,7 +127,12 @@ impl LookupClient {
     }
 
     /// Drops `first_reply_guard` at the first current reply. The files are subscribed from the first confirmation on.
-    async fn collect_replies(self: Arc<Self>, file_keys: Vec<FileKey>, first_reply_guard: oneshot::Sender<()>) {
+    async fn collect_replies(
+        self: Arc<Self>,
+        file_keys: Vec<FileKey>,
+        read_key: Option<FileKey>,
+        first_reply_guard: oneshot::Sender<()>,
+    ) {
         let Context { environment, heads, liveness, metrics, .. } = &*self.context;
         let known_slots = file_keys.iter().map(|&file_key| (file_key, heads.get_slot(LogId::File(file_key)))).collect();
         let (request, start_time) = (LookUpFiles { boot_id: environment.boot_id, known_slots }, environment.get_time());
@@ -136,7 +153,7 @@ impl LookupClient {
         }
         metrics.lookups.inc_by(u64::from(!servers.is_empty()));
         let mut early_result = None;
-        if let [file_key] = file_keys[..]
+        if let Some(file_key) = read_key
             && let Some(delay) = self.get_prefetch_delay(file_key)
         {
             early_result = environment.run_with_timeout(delay, calls.next()).await.ok().flatten();
@@ -147,7 +164,8 @@ impl LookupClient {
         let mut first_reply_guard = Some(first_reply_guard);
         let mut release_callers = || {
             if let Some(_guard) = first_reply_guard.take() {
-                self.unanswered_lookups.lock().remove(&file_keys);
+                let mut lookups = self.unanswered_lookups.lock();
+                file_keys.iter().for_each(|file_key| _ = lookups.remove(file_key));
             }
         };
         let (mut results, mut confirmations) = (stream::iter(early_result).chain(calls), Vec::new());
@@ -236,7 +254,7 @@ impl LookupClient {
     }
 
     /// Returns the connected servers to ask about `scope`, the nearest first.
-    fn list_nearest_servers(&self, scope: Scope) -> Vec<PeerId> {
+    pub fn list_nearest_servers(&self, scope: Scope) -> Vec<PeerId> {
         let mut servers: Vec<PeerId> =
             self.poller.attachments.lock().list_sessions(scope).iter().map(|session| session.0).collect();
         servers.sort_by_cached_key(|&server| self.context.liveness.estimate_round_trip(server));
@@ -318,6 +336,40 @@ impl LookupClient {
         self.send_query(QueryHeads { boot_id: self.context.environment.boot_id, query, is_latest }, timing, 0).await
     }
 
+    /// Completes when a query should go to the next of `servers` too: after `delay` at the earliest, and then as soon as
+    /// another server answers a probe much sooner than `server`.
+    ///
+    /// A page that is merely late shows a busy server, link or laptop, to which a second page would add. A `latest` query
+    /// may wait for a quorum that only the next server reaches.
+    async fn wait_for_stall(&self, server: PeerId, servers: &[PeerId], delay: Duration, is_latest: bool) {
+        let Context { environment, liveness, .. } = &*self.context;
+        let probe = LookUpFiles { boot_id: environment.boot_id, known_slots: Vec::new() };
+        let detect_stall = async {
+            let mut interval = delay;
+            loop {
+                let (start_time, reply) = (environment.get_time(), environment.call(server, &probe, MAX_PAGE_DELAY));
+                let wait_for_others = async {
+                    environment.sleep(liveness.estimate_round_trip(server) * 3 / 2).await;
+                    let others = servers.iter().filter(|&&other| other != server);
+                    let mut replies = FuturesUnordered::from_iter(
+                        others.map(|&other| environment.call(other, &probe, MAX_PAGE_DELAY)),
+                    );
+                    while replies.next().await.is_some_and(|reply| reply.is_err()) {}
+                    environment.sleep((environment.get_time() - start_time) * (STALL_FACTOR - 1)).await;
+                };
+                if !matches!(select(pin!(reply), pin!(wait_for_others)).await, Either::Left((Ok(_), _))) {
+                    return;
+                }
+                interval *= 2;
+                environment.sleep(interval).await;
+            }
+        };
+        environment.sleep(delay).await;
+        if !is_latest {
+            _ = environment.run_with_timeout(MAX_PAGE_DELAY.saturating_sub(delay), detect_stall).await;
+        }
+    }
+
     /// Stores the reply of the nearest connected server that has synced after `min_checkpoint`.
     async fn send_query(
         &self,
@@ -331,7 +383,9 @@ impl LookupClient {
         let is_final = |(reply, _, checkpoint): &(QueryReply, Voucher, RosterVersion)| {
             reply.coverage == Coverage::Current && is_admitted(*checkpoint)
         };
-        let (server, (reply, voucher, checkpoint)) = hedger.call_any(servers, &request, timing, is_final).await?;
+        let wait_for_hedge = |server, delay| self.wait_for_stall(server, &servers, delay, request.is_latest);
+        let (server, (reply, voucher, checkpoint)) =
+            hedger.call_with_hedge(servers.clone(), &request, timing, is_final, wait_for_hedge).await?;
         is_admitted(checkpoint).then_some(())?;
         self.context.add_vouched_records(&reply.heads, server, Some(&voucher)).await.ok()?;
         let page = CoveredPage { coverage: reply.coverage, end: reply.end };

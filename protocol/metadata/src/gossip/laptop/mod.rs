@@ -11,6 +11,7 @@ mod polling;
 mod subscriptions;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
@@ -20,7 +21,7 @@ use async_trait::async_trait;
 use futures::future::{Either, join_all, select};
 use meshdrive_core::content::Availability;
 use meshdrive_core::environment::MonotonicTime;
-use meshdrive_core::ids::{DirectoryId, FileKey, NameHash, RosterVersion, ShardId};
+use meshdrive_core::ids::{DirectoryId, FileKey, NameHash, RosterVersion, ShardId, Version};
 use meshdrive_core::interface::Consistency;
 use meshdrive_core::volumes::Scope;
 use parking_lot::Mutex;
@@ -34,6 +35,7 @@ use crate::gossip::change_feed::ChangeFeed;
 use crate::gossip::context::Context;
 use crate::gossip::messages::{Change, Coverage, HeadQuery, MAX_LOOKUP_LENGTH, MAX_PAGE_LENGTH, PartRange};
 use crate::gossip::policy::Read;
+use crate::gossip::skipped_versions::SkippedVersions;
 use crate::gossip::source::{CoveredPage, HeadSource};
 
 /// Time between a read's requests while no session changes.
@@ -197,7 +199,10 @@ impl HeadSource for LaptopSource {
         let batches = Vec::from_iter(keys_by_scope.values().flat_map(|file_keys| file_keys.chunks(MAX_LOOKUP_LENGTH)));
         // The replies take effect through the marks.
         let ask_servers = || async {
-            join_all(batches.iter().map(|batch| self.lookups.start_lookup(batch))).await;
+            join_all(
+                batches.iter().map(|batch| self.lookups.start_lookup(batch, (batch.len() == 1).then(|| batch[0]))),
+            )
+            .await;
             None
         };
         let read_marks = || file_keys.iter().all(|&file_key| self.get_coverage(file_key).satisfies(read)).then_some(());
@@ -206,6 +211,15 @@ impl HeadSource for LaptopSource {
 
     fn needs_lookup(&self, file_key: FileKey) -> bool {
         !self.lookups.check_subscription(file_key)
+    }
+
+    fn prefetch_path(&self, path_keys: &[FileKey]) {
+        let file_keys = Vec::from_iter(path_keys.iter().copied().filter(|&file_key| self.needs_lookup(file_key)));
+        let get_scope = |file_key: &FileKey| self.context.get_scope(file_key.directory);
+        for batch in file_keys.chunk_by(|a, b| get_scope(a) == get_scope(b)).flat_map(|it| it.chunks(MAX_LOOKUP_LENGTH))
+        {
+            drop(self.lookups.start_lookup(batch, batch.last().copied().filter(|it| path_keys.last() == Some(it))));
+        }
     }
 
     async fn refresh_page(
@@ -251,6 +265,16 @@ impl HeadSource for LaptopSource {
 
     async fn refresh_closures(&self, ranges: &[PartRange], read: Read) -> usize {
         self.lookups.query_closures(ranges, self.context.environment.get_remaining_time(read.deadline)).await
+    }
+
+    async fn read_skipped_versions(
+        &self,
+        file_key: FileKey,
+        versions: RangeInclusive<Version>,
+        timeout: Duration,
+    ) -> Option<SkippedVersions> {
+        let servers = self.lookups.list_nearest_servers(self.context.get_scope(file_key.directory));
+        self.context.query_skipped_versions(servers, (file_key, versions), timeout).await
     }
 
     fn get_directory_coverage(&self, directory: DirectoryId) -> Coverage {

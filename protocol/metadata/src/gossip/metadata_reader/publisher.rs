@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use meshdrive_core::backoff::Backoff;
+use meshdrive_core::certificate::CertifiedRecord;
 use meshdrive_core::entry::{Entry, EntryKind};
 use meshdrive_core::environment::{MonotonicTime, Table, WriteBatch};
 use meshdrive_core::ids::{BootId, FileKey, Version};
@@ -20,6 +21,8 @@ use super::event_paths::EventPath;
 use crate::gossip::change_feed::{EventScope, FeedItem, MAX_BACKLOG, is_concerned};
 use crate::gossip::messages::Change;
 use crate::gossip::policy::Read;
+use crate::gossip::skipped_versions::SkippedVersions;
+use crate::gossip::view::iterate_other_parts;
 use crate::gossip::visibility_filter::{Blocker, Verdict};
 use crate::gossip::{MetadataReader, REPLACEMENT_MARKER_NAME, ReadPolicy, Visibility};
 
@@ -38,6 +41,8 @@ const HISTORY_TIMEOUT: Duration = Duration::from_secs(60);
 const PATH_TIMEOUT: Duration = Duration::from_secs(15);
 /// How long an event stream waits for content that seems unavailable. After a partition, liveness lags for seconds.
 const CONTENT_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long a part of a transaction waits for the feed to bring the others of its directory, before they are requested.
+const SIBLING_TIMEOUT: Duration = Duration::from_secs(1);
 /// Most versions of one file that become events after an outage. Beyond that, its streams end.
 const MAX_REPLAYED_VERSIONS: Version = 1000;
 
@@ -62,6 +67,10 @@ struct Backlog {
     entries: BTreeMap<Version, Entry>,
     /// A version that a transaction has added or may add, and that only the visibility filter can read from the head.
     awaited_version: Version,
+    /// The last record with an intent.
+    intent_record: Option<Arc<CertifiedRecord>>,
+    /// The first version that lacks a part in its own directory, and when the wait for that ends.
+    sibling_deadline: Option<(Version, MonotonicTime)>,
     last_change_time: MonotonicTime,
     /// When the wait for the skipped versions ends.
     history_deadline: Option<MonotonicTime>,
@@ -81,6 +90,7 @@ impl Backlog {
     fn append_backlog(&mut self, mut later: Self) {
         self.entries.append(&mut later.entries);
         self.awaited_version = self.awaited_version.max(later.awaited_version);
+        self.intent_record = later.intent_record.or(self.intent_record.take());
         (self.last_change_time, self.added_watcher_count) = (later.last_change_time, later.added_watcher_count);
         self.advance_base(0);
     }
@@ -144,11 +154,14 @@ impl EventPublisher {
         let Some(file_key) = head.get_file_key() else { return };
         let batched = if let RecordKind::Write { batched } = &head.kind { &batched[..] } else { &[] };
         let entries = batched.iter().chain(&head.entry).filter(|entry| entry.version > *previous_version);
+        // A laptop does not store a head that a lookup has overtaken.
+        self.metadata_reader.visibility_filter.record_voters(file_key, head);
         self.await_intents(committed_intents);
         let backlog = Backlog {
             base_version: *previous_version,
             entries: entries.map(|entry| (entry.version, entry.clone())).collect(),
             awaited_version: head.get_intent().map_or(0, |intent| intent.entry.version),
+            intent_record: head.get_intent().map(|_| head.clone()),
             ..Backlog::default()
         };
         self.add_backlog(file_key, backlog);
@@ -319,17 +332,19 @@ impl EventPublisher {
         if feed.list_visibilities(scope).is_empty() {
             return backlog.discard_versions();
         }
-        let versions: Vec<_> = backlog.entries.values().map(|entry| (file_key, entry)).collect();
-        let check_time = context.environment.get_time();
+        let checked_count = self.count_checkable_versions(file_key, backlog);
+        let versions: Vec<_> = backlog.entries.values().take(checked_count).map(|entry| (file_key, entry)).collect();
         let results = visibility_filter.check_versions(&versions, self.begin_step()).await;
         let is_available = |result: &Result<(), Blocker>| result.err().is_none_or(Blocker::is_other_part);
         // A version that passes proves that all parts of the transactions before it are known, so those go out too.
         let count_passed =
             |results: &[Result<(), Blocker>]| results.iter().rposition(Result::is_ok).map_or(0, |index| index + 1);
         let mut passed_count = count_passed(&results);
-        // A check that has timed out does not show that a version is unavailable.
-        let has_timed_out = context.environment.get_time() >= check_time + STEP_TIMEOUT / 2;
-        match results[..passed_count].iter().position(|result| !is_available(result)).filter(|_| has_timed_out) {
+        // Only an answer shows that a version is unavailable.
+        let is_inconclusive = |result: &Result<(), Blocker>| {
+            matches!(result, Err(Blocker::UnconfirmedContent | Blocker::UnknownPart { is_available: false }))
+        };
+        match results[..passed_count].iter().position(is_inconclusive) {
             None => backlog.omission_deadline = None,
             Some(index) if now < *backlog.omission_deadline.get_or_insert(now + HISTORY_TIMEOUT) => {
                 passed_count = count_passed(&results[..index]);
@@ -373,6 +388,44 @@ impl EventPublisher {
             self.store_publication(file_key, version);
             backlog.advance_base(version);
         }
+    }
+
+    /// Returns the number of entries of `backlog` before the first that lacks a part which the feed is about to bring.
+    ///
+    /// A check would request that part, on a laptop from its servers and then from a quorum, and so would every watcher.
+    fn count_checkable_versions(&self, file_key: FileKey, backlog: &mut Backlog) -> usize {
+        let MetadataReader { context, view, .. } = &*self.metadata_reader;
+        let is_missing = |(part_key, version): (FileKey, Version)| {
+            part_key.directory == file_key.directory && view.intents.read_entry(part_key, version).is_none()
+        };
+        let lacks_sibling =
+            |entry: &Entry| !view.includes(file_key, entry) && iterate_other_parts(entry).any(is_missing);
+        let mut entries = backlog.entries.values().enumerate();
+        let Some((index, entry)) = entries.find(|(_, entry)| entry.transaction.is_some() && lacks_sibling(entry))
+        else {
+            return backlog.entries.len();
+        };
+        let now = context.environment.get_time();
+        backlog.sibling_deadline.take_if(|&mut (version, _)| version != entry.version);
+        let &mut (_, deadline) = backlog.sibling_deadline.get_or_insert((entry.version, now + SIBLING_TIMEOUT));
+        if now < deadline { index } else { backlog.entries.len() }
+    }
+
+    /// Adds the awaited version of `backlog` if the stored heads show that its intent has taken effect. Returns whether
+    /// they do, or the feed is about to bring the outcome.
+    fn settle_from_feed(&self, file_key: FileKey, backlog: &mut Backlog) -> bool {
+        let MetadataReader { context, view, .. } = &*self.metadata_reader;
+        let Some(record) = backlog.intent_record.clone() else { return false };
+        let Some(intent) = record.get_intent().filter(|it| it.entry.version == backlog.awaited_version) else {
+            return false;
+        };
+        if view.intents.get_decided_version(&record) == backlog.awaited_version {
+            backlog.entries.insert(backlog.awaited_version, intent.entry.clone());
+            backlog.advance_base(0);
+            return true;
+        }
+        intent.primary.directory == file_key.directory
+            && context.environment.get_time() < backlog.last_change_time + SIBLING_TIMEOUT
     }
 
     /// Returns the folded path at which a move has replaced the directory of `file_key`, or one above it.
@@ -451,11 +504,16 @@ impl EventPublisher {
     async fn complete_backlog(&self, file_key: FileKey, backlog: &mut Backlog) -> bool {
         let read = self.begin_step();
         if backlog.awaited_version > backlog.get_last_version()
+            && !self.settle_from_feed(file_key, backlog)
             && let Ok(coverage) = self.metadata_reader.refresh_file(file_key, read).await
             && let Verdict::Visible(entry)
             | Verdict::Blocked(
                 entry,
-                Blocker::Key | Blocker::Content | Blocker::OtherPart | Blocker::UnknownPart { .. },
+                Blocker::Key
+                | Blocker::Content
+                | Blocker::UnconfirmedContent
+                | Blocker::OtherPart
+                | Blocker::UnknownPart { .. },
             ) = self.metadata_reader.evaluate_file(file_key, coverage, read).await
         {
             backlog.entries.insert(entry.version, entry);
@@ -468,13 +526,16 @@ impl EventPublisher {
         let mut skipped_versions = versions.filter(|version| !backlog.entries.contains_key(version));
         let Some(first_skipped) = skipped_versions.next() else { return true };
         let skipped_range = first_skipped..=skipped_versions.next_back().unwrap_or(first_skipped);
-        let reader = &self.metadata_reader.context.consensus.reader;
-        let Ok(history) = reader.read_past_entries(file_key, skipped_range, STEP_TIMEOUT).await else { return false };
-        if history.collected_version > 0 {
-            backlog.history_deadline = Some(MonotonicTime::ZERO);
-            return false;
+        match self.metadata_reader.source.read_skipped_versions(file_key, skipped_range, STEP_TIMEOUT).await {
+            Some(SkippedVersions::Entries(entries)) => {
+                backlog.entries.extend(entries.into_iter().map(|entry| (entry.version, entry)));
+                true
+            }
+            Some(SkippedVersions::Collected) => {
+                backlog.history_deadline = Some(MonotonicTime::ZERO);
+                false
+            }
+            None => false,
         }
-        backlog.entries.extend(history.entries.into_iter().map(|entry| (entry.version, entry)));
-        true
     }
 }

@@ -14,6 +14,7 @@ use meshdrive_core::ids::{BootId, DirectoryId, FileKey, NameHash, PeerId, Roster
 use meshdrive_core::record::LogId;
 use meshdrive_core::volumes::Scope;
 
+use super::primary_monitor::PrimaryMonitor;
 use super::quorum_sync::{QuorumSync, Round, SYNC_TIMEOUT};
 use super::session::{SESSION_TIMEOUT, Session};
 use crate::gossip::context::Context;
@@ -24,9 +25,11 @@ use crate::gossip::messages::{
 };
 use crate::gossip::view::get_highest_version;
 
-/// A standby poll gets watched changes only after this time. It is the most that a failure of the laptop's fastest
-/// server adds to an event.
-const STANDBY_BATCH_INTERVAL: Duration = Duration::from_millis(80);
+/// A standby poll gets the changes that the laptop's primary server has too only after this time. It is the most that a
+/// failure of the link between those two adds to an event.
+const STANDBY_BATCH_INTERVAL: Duration = Duration::from_secs(2);
+/// The heads that a page reads from the disk at once. A page usually ends at its size in bytes.
+const PAGE_SCAN_LENGTH: usize = 64;
 
 #[derive(Default)]
 struct State {
@@ -40,12 +43,14 @@ pub(crate) struct LaptopService {
     context: Arc<Context>,
     sync: Arc<QuorumSync>,
     hints: Arc<HeadHints>,
+    primaries: PrimaryMonitor,
     state: DiskMutex<State>,
 }
 
 impl LaptopService {
     pub fn start(context: Arc<Context>, sync: Arc<QuorumSync>, hints: Arc<HeadHints>) -> Arc<Self> {
-        let service = Arc::new(Self { context, sync, hints, state: DiskMutex::default() });
+        let primaries = PrimaryMonitor::start(context.clone());
+        let service = Arc::new(Self { context, sync, hints, primaries, state: DiskMutex::default() });
         let environment = &service.context.environment;
         environment.serve(&service, Self::look_up_files);
         environment.serve(&service, Self::query_heads);
@@ -93,12 +98,12 @@ impl LaptopService {
     }
 
     /// Queues `change` for each laptop that subscribes to the file or watches a tree that holds it.
-    pub fn push_change(&self, file_key: FileKey, change: &Change) {
-        let part_keys = change.committed_intents.iter().map(|&(part_key, _)| part_key);
-        let ancestors = LazyCell::new(|| self.context.collect_ancestors(part_keys.chain([file_key]).collect()));
+    pub fn push_change(self: &Arc<Self>, file_key: FileKey, change: &Change) {
+        let ancestors = LazyCell::new(|| self.collect_ancestors(file_key, change));
         let has_other_path = LazyCell::new(|| self.may_have_other_path(file_key, change));
         let shard = self.context.get_shard(file_key.directory);
         let State { required_rounds, sessions } = &mut *self.state.lock();
+        let mut primaries = BTreeSet::new();
         sessions.retain(|laptop, session| {
             let is_outside = |ancestors: &BTreeSet<_>| ancestors.is_disjoint(&session.watched_trees);
             // Before the sync, a change may be old news: this server's disk may have been empty.
@@ -108,8 +113,47 @@ impl LaptopService {
                     || change.displaces_directory
                     || !ancestors.as_ref().is_some_and(is_outside)
                     || *has_other_path);
+            primaries.extend(session.primary_server.filter(|_| is_watched));
             session.push_change(file_key, change, is_watched)
         });
+        primaries.into_iter().for_each(|primary| self.monitor_primary(primary, [(file_key, change.head.slot)]));
+    }
+
+    /// Sends the delayed changes to the laptops of `primary`, unless that soon confirms the heads at `slots`.
+    fn monitor_primary(self: &Arc<Self>, primary: PeerId, slots: impl IntoIterator<Item = (FileKey, Slot)>) {
+        if self.primaries.add_heads(primary, slots) {
+            let service = self.clone();
+            self.context.environment.spawn(async move {
+                let expedite_changes = || {
+                    let sessions = &mut service.state.lock().sessions;
+                    let standbys = sessions.values_mut().filter(|session| session.primary_server == Some(primary));
+                    standbys.for_each(Session::expedite_changes);
+                };
+                service.primaries.confirm_heads(primary, expedite_changes).await;
+            });
+        }
+    }
+
+    /// Returns the directories above the files of `change`, or `None` if some are unknown.
+    ///
+    /// The record of a new directory often arrives after that of its first file. The result then also has the directories
+    /// that the file's version names.
+    fn collect_ancestors(&self, file_key: FileKey, change: &Change) -> Option<BTreeSet<DirectoryId>> {
+        let entries = change.head.list_new_entries().into_iter().chain(&change.head.entry);
+        let (mut saved_ancestors, mut new_logs) = (BTreeSet::new(), BTreeMap::new());
+        for logs in entries.filter_map(|entry| entry.ancestry.list_logs(file_key.directory)) {
+            let directories = logs.iter().skip(1).map(|(log, _)| log.directory).chain([file_key.directory]);
+            for (&(log, version), directory) in logs.iter().zip(directories) {
+                saved_ancestors.insert(directory);
+                new_logs.extend((version <= 1).then_some((directory, log)));
+            }
+        }
+        let part_keys = change.committed_intents.iter().map(|&(part_key, _)| part_key);
+        let mut ancestors = self.context.collect_ancestors(part_keys.chain([file_key]).collect(), &new_logs)?;
+        if new_logs.values().any(|&log| self.context.heads.get_slot(LogId::File(log)) == 0) {
+            ancestors.append(&mut saved_ancestors);
+        }
+        Some(ancestors)
     }
 
     /// Returns whether a version that `change` adds may have been saved at another path than this server's heads show.
@@ -119,9 +163,12 @@ impl LaptopService {
         let skips_versions = entries.iter().all(|entry| entry.version > change.previous_version + 1);
         let logs = entries.iter().flat_map(|entry| entry.ancestry.list_logs(file_key.directory)).flatten();
         BTreeSet::from_iter(logs).into_iter().any(|(log, version)| {
-            let head =
-                self.context.heads.get_head(LogId::File(log)).filter(|head| get_highest_version(head) >= version);
-            head.is_none_or(|head| {
+            let head = self.context.heads.get_head(LogId::File(log));
+            // No other directory has had that name, and `collect_ancestors` has the named one.
+            if head.is_none() && version <= 1 && !skips_versions {
+                return false;
+            }
+            head.filter(|head| get_highest_version(head) >= version).is_none_or(|head| {
                 let newest = head.get_intent().map(|intent| &intent.entry).or(head.entry.as_ref());
                 newest.map_or(0, Entry::get_last_part_version) > if skips_versions { 0 } else { version }
             })
@@ -223,17 +270,27 @@ impl LaptopService {
         limit: usize,
         known_slots: &BTreeMap<NameHash, Slot>,
     ) -> (Vec<Arc<CertifiedRecord>>, Option<NameHash>) {
-        let get_name_hash = |head: &Arc<CertifiedRecord>| head.get_file_key().map(|file_key| file_key.name_hash);
-        let page = self.context.heads.list_directory(directory, after, limit);
-        let is_newer = |head: &&Arc<CertifiedRecord>| {
-            get_name_hash(head).and_then(|name_hash| known_slots.get(&name_hash)) < Some(&head.slot)
-        };
-        let newer_logs: Vec<LogId> = page.iter().filter(is_newer).map(|head| head.log).collect();
-        let batch: Vec<_> =
-            self.context.heads.get_head_batch(newer_logs.iter().copied()).into_iter().flatten().collect();
-        let last_head = if batch.len() < newer_logs.len() { batch.last() } else { page.get(limit - 1) };
-        let end = last_head.and_then(get_name_hash);
-        (batch, end)
+        let (mut heads, mut budget, mut end, mut remaining_count) = (Vec::new(), ByteBudget::new(), after, limit);
+        while remaining_count > 0 {
+            let scan_length = remaining_count.min(PAGE_SCAN_LENGTH);
+            let scanned = self.context.heads.list_directory(directory, end, scan_length);
+            let is_last_scan = scanned.len() < scan_length;
+            for head in scanned {
+                let name_hash = head.get_file_key().map(|file_key| file_key.name_hash);
+                if name_hash.and_then(|name_hash| known_slots.get(&name_hash)) < Some(&head.slot) {
+                    if !budget.admit_record(&head) {
+                        return (heads, end);
+                    }
+                    heads.push(head);
+                }
+                end = name_hash;
+            }
+            if is_last_scan {
+                return (heads, None);
+            }
+            remaining_count -= scan_length;
+        }
+        (heads, end)
     }
 
     /// A change from before its shard's newest epoch may be undone. The laptop takes it only from a lookup.
@@ -251,6 +308,10 @@ impl LaptopService {
         self.drop_outdated_session(laptop);
         let (required_round, mut reply) = self.access_session(laptop, poll.boot_id, |session, round| {
             session.apply_poll(&poll);
+            // These changes may have been queued under another primary.
+            if let Some(primary) = session.primary_server.filter(|_| session.may_delay_changes()) {
+                self.monitor_primary(primary, session.iterate_queued_slots());
+            }
             for scope in self.context.roster.get_roster().iterate_scopes() {
                 let known_request = session.sync_requests.get(&scope).map_or(0, |&(request, _)| request);
                 if let Some(&request) = poll.sync_requests.get(&scope).filter(|&&request| request > known_request) {
@@ -261,7 +322,11 @@ impl LaptopService {
         });
         let (batch_deadline, hold_deadline) = (start_time + STANDBY_BATCH_INTERVAL, start_time + POLL_HOLD_TIME);
         let is_empty = |reply: &PollReply| Some(reply.cursor) == poll.cursor;
-        while poll.may_hold && is_empty(&reply) {
+        let has_only_changes = |reply: &PollReply| {
+            poll.cursor
+                .is_some_and(|cursor| SessionCursor { change_count: cursor.change_count, ..reply.cursor } == cursor)
+        };
+        while poll.may_hold && has_only_changes(&reply) && (is_empty(&reply) || poll.primary_server.is_some()) {
             let (listeners, deadline) = {
                 let (state, now) = (self.state.lock(), environment.get_time());
                 let is_polled = |session: &&Session| {
@@ -273,14 +338,13 @@ impl LaptopService {
                         .map(|event| event.listen());
                 let listeners =
                     Vec::from_iter(listeners.into_iter().chain([consensus.roster_lease.watch_key_version()]));
-                if poll.is_standby && now < batch_deadline && session.has_only_watched_changes() {
+                reply = self.build_reply(session, required_round, &poll);
+                if now < batch_deadline && session.may_delay_changes() && has_only_changes(&reply) {
                     (listeners, batch_deadline)
-                } else {
-                    reply = self.build_reply(session, required_round, &poll);
-                    if !is_empty(&reply) || now >= hold_deadline {
-                        break;
-                    }
+                } else if is_empty(&reply) && now < hold_deadline {
                     (listeners, hold_deadline)
+                } else {
+                    break;
                 }
             };
             let _ = environment.run_with_timeout(environment.get_remaining_time(deadline), select_all(listeners)).await;

@@ -2,14 +2,17 @@
 
 mod anti_entropy;
 mod laptop_service;
+mod primary_monitor;
 mod quorum_sync;
 mod session;
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use meshdrive_core::environment::{MonotonicTime, wait_until};
-use meshdrive_core::ids::{DirectoryId, FileKey, NameHash, RosterVersion, ShardId};
+use meshdrive_core::ids::{DirectoryId, FileKey, NameHash, RosterVersion, ShardId, Version};
 use meshdrive_core::volumes::Scope;
 
 pub(crate) use self::laptop_service::LaptopService;
@@ -20,6 +23,7 @@ use crate::gossip::context::Context;
 use crate::gossip::head_hints::HeadHints;
 use crate::gossip::messages::{Change, Coverage, PartRange};
 use crate::gossip::policy::Read;
+use crate::gossip::skipped_versions::{HistoryCache, SkippedVersions};
 use crate::gossip::source::{CoveredPage, HeadSource};
 
 /// A server's heads are fit to read once their shard has had a quorum sync.
@@ -29,6 +33,7 @@ pub(crate) struct ServerSource {
     sync: Arc<QuorumSync>,
     hints: Arc<HeadHints>,
     laptop_service: Arc<LaptopService>,
+    history: Arc<HistoryCache>,
 }
 
 impl ServerSource {
@@ -41,7 +46,8 @@ impl ServerSource {
         context.serve_outcomes();
         context.serve_usage(sync.clone());
         anti_entropy::start_anti_entropy(&context, &hints);
-        Arc::new(Self { context, feed, sync, hints, laptop_service })
+        let history = HistoryCache::start(context.clone());
+        Arc::new(Self { context, feed, sync, hints, laptop_service, history })
     }
 
     /// Waits until the coverage of `shards` satisfies `read`.
@@ -108,6 +114,15 @@ impl HeadSource for ServerSource {
     /// A server asks the acceptors directly.
     async fn refresh_closures(&self, _: &[PartRange], _: Read) -> usize {
         0
+    }
+
+    async fn read_skipped_versions(
+        &self,
+        file_key: FileKey,
+        versions: RangeInclusive<Version>,
+        timeout: Duration,
+    ) -> Option<SkippedVersions> {
+        self.context.environment.run_with_timeout(timeout, self.history.read_versions(file_key, versions)).await.ok()?
     }
 
     fn get_coverage(&self, file_key: FileKey) -> Coverage {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use event_listener::Event;
 use meshdrive_core::certificate::CertifiedRecord;
 use meshdrive_core::environment::MonotonicTime;
-use meshdrive_core::ids::{DirectoryId, FileKey, Slot};
+use meshdrive_core::ids::{DirectoryId, FileKey, PeerId, Slot};
 use meshdrive_core::volumes::Scope;
 
 use super::quorum_sync::Round;
@@ -16,6 +16,8 @@ use crate::gossip::messages::{ByteBudget, Change, MAX_WATCHED_TREES, Poll, SUBSC
 const MAX_SUBSCRIPTIONS: usize = 8192;
 /// Beyond this, the session ends. It is 16 s of changes at 500 writes a second. Sessions share the records.
 const MAX_QUEUED_CHANGES: usize = 8192;
+/// A standby sends its changes once it has this many, about 28 KB.
+const MAX_STANDBY_BATCH_LENGTH: usize = 32;
 /// A session ends after this long without a request.
 pub(super) const SESSION_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -31,13 +33,15 @@ pub(super) struct Session {
     pub last_request_time: MonotonicTime,
     pub poll_sequence: u64,
     pub watched_trees: BTreeSet<DirectoryId>,
+    /// See [`Poll::primary_server`].
+    pub primary_server: Option<PeerId>,
     /// The highest of the [`Poll::sync_requests`] for each scope, and the first round that began after it.
     pub sync_requests: BTreeMap<Scope, (u64, Round)>,
     /// Wakes the poll that the server holds.
     pub updates: Event,
     subscriptions: BTreeMap<FileKey, Subscription>,
     acknowledged_count: u64,
-    /// The counts that acknowledge the last change that displaced a directory, and the last that ended a subscription.
+    /// The counts that acknowledge the last change that displaced a directory, and the last that may not be delayed.
     displacement_count: u64,
     urgent_count: u64,
     queue: VecDeque<(Change, bool)>,
@@ -50,6 +54,7 @@ impl Session {
             last_request_time: MonotonicTime::ZERO,
             poll_sequence: 0,
             watched_trees: BTreeSet::new(),
+            primary_server: None,
             sync_requests: BTreeMap::new(),
             updates: Event::new(),
             subscriptions: BTreeMap::new(),
@@ -81,9 +86,23 @@ impl Session {
         self.watched_trees.contains(&DirectoryId::ROOT) || self.acknowledged_count < self.displacement_count
     }
 
-    /// Returns whether the queue has changes, and no read on the laptop may be waiting for one.
-    pub fn has_only_watched_changes(&self) -> bool {
-        !self.queue.is_empty() && self.urgent_count <= self.acknowledged_count
+    /// Returns whether the queue has a few changes, which the laptop gets from its primary server, and for which no read
+    /// may be waiting.
+    pub fn may_delay_changes(&self) -> bool {
+        self.primary_server.is_some()
+            && (1..MAX_STANDBY_BATCH_LENGTH).contains(&self.queue.len())
+            && self.urgent_count <= self.acknowledged_count
+    }
+
+    /// Ends the delay of the queued changes.
+    pub fn expedite_changes(&mut self) {
+        self.urgent_count = self.acknowledged_count + self.queue.len() as u64;
+        self.updates.notify(usize::MAX);
+    }
+
+    /// Iterates over the log and the slot of each queued change.
+    pub fn iterate_queued_slots(&self) -> impl Iterator<Item = (FileKey, Slot)> {
+        self.queue.iter().filter_map(|(change, _)| Some((change.head.get_file_key()?, change.head.slot)))
     }
 
     /// Queues `change` if the laptop needs it. Returns `false` if the queue overflows.
@@ -99,10 +118,12 @@ impl Session {
             if is_watched && change.displaces_directory {
                 self.displacement_count = change_count;
             }
-            if is_subscribed {
+            if is_subscribed || change.displaces_directory {
                 self.urgent_count = change_count;
             }
-            self.updates.notify(usize::MAX);
+            if !self.may_delay_changes() || self.queue.len() == 1 {
+                self.updates.notify(usize::MAX);
+            }
         }
         self.queue.len() <= MAX_QUEUED_CHANGES
     }
@@ -112,7 +133,7 @@ impl Session {
         if poll.sequence <= self.poll_sequence {
             return;
         }
-        self.poll_sequence = poll.sequence;
+        (self.poll_sequence, self.primary_server) = (poll.sequence, poll.primary_server);
         self.watched_trees = poll.watched_trees.iter().copied().take(MAX_WATCHED_TREES).collect();
         let received_count =
             poll.cursor.filter(|cursor| cursor.session_id == self.id).map_or(0, |cursor| cursor.change_count);

@@ -9,12 +9,13 @@ mod pinned_versions;
 mod pinned_view;
 mod returned_parts;
 mod transactions;
+mod voters;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::future::{join, join_all};
-use meshdrive_core::content::Availability;
+use meshdrive_core::content::{Availability, Presence};
 use meshdrive_core::disk_mutex::DiskMutex;
 use meshdrive_core::entry::{Entry, EntryKind};
 use meshdrive_core::environment::StorageError;
@@ -23,6 +24,7 @@ use meshdrive_core::ids::{FileKey, TransactionId, Version};
 use self::listing_overrides::ListingOverrides;
 pub(crate) use self::listing_overrides::Overrides;
 use self::transactions::Readiness;
+use self::voters::RecentVoters;
 use crate::gossip::Visibility;
 use crate::gossip::context::Context;
 use crate::gossip::messages::Coverage;
@@ -44,6 +46,8 @@ pub(crate) enum Blocker {
     Key,
     #[error("no live server holds all of its content")]
     Content,
+    #[error("no server that holds all of its content has answered in time")]
+    UnconfirmedContent,
     #[error("another part of its move or file set is unavailable")]
     OtherPart,
     #[error("a pin does not have all of its move or file set yet")]
@@ -116,13 +120,14 @@ pub(crate) struct VisibilityFilter {
     /// Serializes the updates of pinned versions.
     pinned_lock: DiskMutex<()>,
     pub overrides: DiskMutex<ListingOverrides>,
+    recent_voters: RecentVoters,
 }
 
 impl VisibilityFilter {
     pub fn new(context: Arc<Context>, view: Arc<PublishedView>, availability: Arc<dyn Availability>) -> Self {
         let watermarks = ReadWatermarks::new(context.environment.clone());
-        let (pinned_lock, overrides) = Default::default();
-        Self { context, view, availability, watermarks, pinned_lock, overrides }
+        let (pinned_lock, overrides, recent_voters) = Default::default();
+        Self { context, view, availability, watermarks, pinned_lock, overrides, recent_voters }
     }
 
     /// Decides what `read` shows of `file_key`, whose `coverage` was obtained before this call.
@@ -409,7 +414,7 @@ impl VisibilityFilter {
     async fn check_dependencies(&self, versions: &[(FileKey, &Entry)], read: Read) -> Vec<Result<(), Blocker>> {
         let mut contents: Vec<_> =
             versions.iter().filter_map(|(file_key, entry)| Some((*file_key, entry.content.clone()?))).collect();
-        contents.iter_mut().for_each(|(file_key, content)| self.context.heads.resolve_holders(*file_key, content));
+        contents.iter_mut().for_each(|(file_key, content)| self.resolve_holders(*file_key, content));
         let mut availabilities = Vec::new().into_iter();
         if !contents.is_empty() {
             let timeout = self.context.environment.get_remaining_time(self.limit_wait(read).deadline);
@@ -417,9 +422,13 @@ impl VisibilityFilter {
                 self.availability.check_contents(&contents, timeout.min(DEPENDENCY_TIMEOUT)).await.into_iter();
         }
         let check_entry = |&(file_key, entry): &(FileKey, &Entry)| {
-            let is_available = entry.content.is_none() || availabilities.next() == Some(true);
+            let presence = entry.content.as_ref().and_then(|_| availabilities.next());
+            let is_available = entry.content.is_none() || presence == Some(Presence::Present);
             self.context.has_manifest_key(file_key, entry).then_some(()).ok_or(Blocker::Key)?;
-            is_available.then_some(()).ok_or(Blocker::Content)
+            is_available.then_some(()).ok_or(match presence {
+                Some(Presence::Absent) => Blocker::Content,
+                _ => Blocker::UnconfirmedContent,
+            })
         };
         versions.iter().map(check_entry).collect()
     }
