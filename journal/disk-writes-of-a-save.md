@@ -17,7 +17,7 @@ So a server is an acceptor of one save in 6, not of one in 24. `strace -y` follo
 | **The database** | **10,230** | | **2,270** | |
 | Packs, which did not change | 16,207 | 0.07 | 31,805 | 0.08 |
 
-The traced server had other shards in each run, which explains the packs and most of the syncs. The median of all servers' packs grew by about 34,000 bytes for each save.
+The traced server had other shards in each run, which explains the packs and most of the syncs. After the first run, the median server's packs had over 30,000 bytes for each save.
 
 The frames of all redo logs show the rows, for each new head:
 
@@ -44,7 +44,7 @@ A server that is neither acceptor nor holder requests no sync for a save.
 | Only a site's second copy stays in memory | Not built. By the load's distribution of sizes, those are a tenth of the pushed bytes. |
 
 The gain is that of pages which several rows share within 15 s. In a drive of millions of files with evenly spread saves it will be smaller, and that was not measured.
-The cost is up to one more sync a second, and a start after a crash replays up to 8 MiB.
+The cost is up to one more sync a second, and a start after a crash replays about 8 MiB at most. A full disk may fail the first commit 15 s later; until then, syncs succeed only while the redo log has room.
 
 ## What remains
 

@@ -63,3 +63,32 @@ load where servers are mostly idle. Above 200 saves a second direct votes stop a
 | Assemblers forward in batches too | At 50 saves a second each has one record in 80 ms, so a batch would cost more time than the votes gain. |
 | One assembler for all files of a site | Larger batches, but that server would get 1,000 votes a second at 200 saves. |
 | A relay skips a record that it knows | It has usually just assembled it, or got it from the assembler, which says nothing about the other sites. |
+
+## On real processes
+
+These runs had a development build and 36 servers at 9 sites, on 32 cores with a load average of 80 to 140 from other work. So their times say little, and each is one run. The checker found no violation in the two office runs.
+
+| Load | Result |
+| --- | --- |
+| 15 new files a second on `fibre`; 2 servers of one site are killed | None of 418 failed. During the fault, the p99 from success to visibility was 36 ms. |
+| 150 office saves of 4 KiB a second, on loopback | None of 2,847 failed. A server used 25% of a core, or 1.7 ms for each save. |
+| 400 a second | **1,647 of 5,773 failed**, while a server got 22% of a core. The machine had no more to give, and servers did not yet refuse work. |
+
+`perf` on 4 servers at 150 a second, with 2,340 samples:
+
+| Share of a server's CPU time | % |
+| --- | --- |
+| QUIC's connections and endpoint, with their system calls | 21 |
+| The runtime, wake-ups and stacks that were cut off | 23 |
+| Ed25519, five signatures for each record | 11 |
+| Storing a head, with all its observers | 10 |
+| The rest: over 20 tasks, none above 3% | 35 |
+
+Row reads are 8% and decoding is 3%, spread over those rows and many callers. So the largest part is the cost of each message, and no further change for CPU time was made.
+By arithmetic, a server of 120 at 500 saves a second now sends and receives about 600 messages of gossip a second instead of 1,000. **Whether that meets the target of 500 saves a second was not measured here.**
+
+| What stands in the way | Why it stays |
+| --- | --- |
+| 29 announcements cross the WAN for each save | A site makes only 17 of 500 saves a second, so its relay has nothing to batch. Batches across sites need another hop. |
+| Every server verifies every certificate | Trusting the forwarder would let one modified server forge heads for its site. |
+| Without direct votes and pushes, a read at 500 a second has 1.5 more round trips than at 50 | Together they take about 215 more messages for each save. |
