@@ -233,6 +233,25 @@ pub struct Manifest {
     /// The logs that the file has come from, and earlier versions with its bytes.
     #[serde(skip)]
     pub provenance: Provenance,
+    /// Whether this version is one end of a move. Moves and file sets of releases before 0.4.0 lack it.
+    #[serde(skip)]
+    pub move_link: Option<Box<MoveLink>>,
+}
+
+/// What a part of a transaction records about a move.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum MoveLink {
+    /// It is a deletion in a file set that has no copy of the deleted file.
+    Deletion,
+    /// It is the tombstone or the copy of a move, and this is the other one.
+    Counterpart {
+        /// The counterpart's log.
+        file_key: FileKey,
+        /// The counterpart's version.
+        version: Version,
+        /// The path that the counterpart's directory had, unless that is this version's directory.
+        directory_path: Option<String>,
+    },
 }
 
 /// An optional field of a [`Manifest`]. The list of those that are present is sealed after the other fields.
@@ -251,6 +270,7 @@ enum OptionalField {
     ExtendedAttributes(Vec<(String, Bytes)>),
     LastMoveVersion(Version),
     Provenance(Provenance),
+    MoveLink(Box<MoveLink>),
 }
 
 /// A [`Manifest`] encrypted under one version of the drive key, and bound to its file key and version.
@@ -292,6 +312,7 @@ impl Manifest {
                 .then(|| OptionalField::ExtendedAttributes(self.extended_attributes.0.clone())),
             (self.last_move_version > 0).then_some(OptionalField::LastMoveVersion(self.last_move_version)),
             (self.provenance != Provenance::default()).then(|| OptionalField::Provenance(self.provenance.clone())),
+            self.move_link.clone().map(OptionalField::MoveLink),
         ];
         let mut bytes = encode(&Vec::from_iter(fields.into_iter().flatten()));
         bytes.extend((bytes.len() == size_of::<RequestFingerprint>()).then_some(0));
@@ -317,6 +338,7 @@ impl Manifest {
                 OptionalField::ExtendedAttributes(values) => self.extended_attributes.0 = values,
                 OptionalField::LastMoveVersion(version) => self.last_move_version = version,
                 OptionalField::Provenance(provenance) => self.provenance = provenance,
+                OptionalField::MoveLink(link) => self.move_link = Some(link),
             }
         }
         Ok(self)

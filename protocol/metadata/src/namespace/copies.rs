@@ -126,12 +126,6 @@ impl PendingWrite<'_> {
         if original.file_key != state.file_key && source_volume_id == volume_id {
             copy.manifest.provenance = Default::default();
         }
-        // New keys give it another root object, and a repeated copy or move must still recognize the bytes.
-        if original.entry.manifest.key_version < state.first_key_version
-            || !namespace.roster.get_roster().have_same_keys(original.file_key.directory, state.file_key.directory)
-        {
-            copy.manifest.content_id = original.get_content_id();
-        }
         Ok(copy)
     }
 }

@@ -10,6 +10,7 @@ use meshdrive_core::entry::EntryKind;
 use meshdrive_core::ids::{FileKey, Version};
 use meshdrive_core::interface::{DriveError, DriveResult, VersionInfo};
 
+use crate::namespace::move_links::link_file_set;
 use crate::namespace::pacing::MAX_UNPACED_COUNT;
 use crate::namespace::transactions::TransactionPlan;
 use crate::namespace::versions::{LogState, NewVersion};
@@ -102,14 +103,16 @@ impl<B: ContentBuilder> TransactionPlan for FileSetPlan<'_, B> {
                     builder.wait_for_receipts().await;
                 }
                 let empty_file = write.namespace.draft_version(state, kind, &write.location.name);
-                Ok(NewVersion { content, ..empty_file }.with_attributes(write.get_attributes()))
+                DriveResult::Ok(NewVersion { content, ..empty_file }.with_attributes(write.get_attributes()))
             });
         }
         // A copy collects receipts, and so does content whose receipts have aged.
-        match is_paced {
-            true => self.writes[0].namespace.run_paced(versions).await,
-            false => try_join_all(versions).await,
-        }
+        let mut versions = match is_paced {
+            true => self.writes[0].namespace.run_paced(versions).await?,
+            false => try_join_all(versions).await?,
+        };
+        link_file_set(&self.originals, self.writes, states, &mut versions);
+        Ok(versions)
     }
 
     fn wait_for_receipts(&self, index: usize) -> BoxFuture<'static, Option<Content>> {

@@ -2,6 +2,7 @@
 //!
 //! A move is a transaction of two parts that name each other: a tombstone, and a copy of the version before it.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
@@ -10,7 +11,6 @@ use meshdrive_core::interface::{
     Consistency, DriveResult, HistoryPage, MoveTracing, PageRequest, VersionInfo, format_history_cursor,
 };
 use meshdrive_core::path::DrivePath;
-use meshdrive_core::shapefile::PartName;
 
 use crate::gossip::{ReadPolicy, Visibility};
 use crate::namespace::errors::build_not_found;
@@ -23,6 +23,9 @@ const MAX_CONCURRENT_TRACES: usize = 32;
 const TRACE_WINDOW_LENGTH: Version = 64;
 /// The most moves of directories through which a path is followed.
 const MAX_DIRECTORY_MOVES: usize = 64;
+
+/// The paths that directories had when a file was moved into or out of them.
+type FormerPaths = BTreeMap<DirectoryId, DrivePath>;
 
 impl Namespace {
     /// Returns one page of the versions of `path`, up to the newest visible one. It needs no content.
@@ -128,13 +131,16 @@ impl Namespace {
             MoveTracing::Ignore => None,
             _ => self.find_counterpart(&version, policy.timeout).await?,
         };
-        let mut trace = vec![self.describe_traced(location, &version, counterpart.as_ref(), policy).await?];
-        if let Some(counterpart) = counterpart.filter(|_| moves == MoveTracing::Follow) {
-            for (version, counterpart) in self.follow_move(&version, counterpart, policy).await? {
-                trace.push(self.describe_traced(location, &version, counterpart.as_ref(), policy).await?);
-            }
+        let (is_forward, mut former_paths, mut trace) = (version.is_tombstone(), FormerPaths::new(), Vec::new());
+        let chain = match counterpart.as_ref().filter(|_| moves == MoveTracing::Follow) {
+            Some(counterpart) => self.follow_move(&version, counterpart.clone(), policy).await?,
+            None => Vec::new(),
+        };
+        for (version, counterpart) in [(version, counterpart)].into_iter().chain(chain) {
+            former_paths.extend(version.get_linked_directory());
+            trace.push(self.describe_traced((location, &former_paths), &version, counterpart.as_ref(), policy).await?);
         }
-        if !version.is_tombstone() {
+        if !is_forward {
             trace.reverse();
         }
         Ok(trace)
@@ -195,59 +201,7 @@ impl Namespace {
         Ok(self.read_past_versions(file_key, range, policy.timeout).await?.into_iter().rev().collect())
     }
 
-    /// Returns the other version of the move that added `version`, if a move did.
-    pub(crate) async fn find_counterpart(
-        &self,
-        version: &FileVersion,
-        timeout: Duration,
-    ) -> DriveResult<Option<FileVersion>> {
-        let Some(other) = self.find_possible_counterpart(version, timeout).await? else { return Ok(None) };
-        let (tombstone, copy) = match (version.is_tombstone(), other.is_tombstone()) {
-            (true, false) => (version, &other),
-            (false, true) => (&other, version),
-            _ => return Ok(None),
-        };
-        // A file set may also delete one file and save another. A move keeps the time, or else the content.
-        let original = self.find_kept_version(tombstone.file_key, tombstone.entry.version - 1, timeout).await?;
-        let get_attributes = |version: &FileVersion| (version.manifest.size, version.manifest.modified_ns);
-        let has_content =
-            |version: &FileVersion| version.get_content_id().is_some_and(|id| copy.get_content_id() == Some(id));
-        let is_move = original
-            .is_some_and(|original| get_attributes(&original) == get_attributes(copy) || has_content(&original));
-        Ok(is_move.then_some(other))
-    }
-
-    /// The first two parts of a move are its ends, and at most two repeat a `.shp`. The parts of a shapefile may also
-    /// move together, to the same names in another directory.
-    async fn find_possible_counterpart(
-        &self,
-        version: &FileVersion,
-        timeout: Duration,
-    ) -> DriveResult<Option<FileVersion>> {
-        let other_parts = version.entry.transaction.as_ref().map_or(&[][..], |transaction| &transaction.other_parts);
-        let name = &version.manifest.name;
-        let is_part = name.parse().is_ok_and(|path| PartName::parse(&path).is_some());
-        let Some(&(first_key, first_number)) = other_parts.first().filter(|_| is_part || other_parts.len() <= 2) else {
-            return Ok(None);
-        };
-        let first = self.find_kept_version(first_key, first_number, timeout).await?;
-        // Only the primary of a large transaction names all parts.
-        let first_parts = first.iter().flat_map(|first| &first.entry.transaction).flat_map(|other| &other.other_parts);
-        let has_same_name = |(file_key, _): &&(FileKey, Version)| {
-            is_part
-                && file_key.directory != version.file_key.directory
-                && self.derive_child_key(file_key.directory, name).as_ref() == Ok(file_key)
-        };
-        match other_parts.iter().chain(first_parts.clone()).find(has_same_name) {
-            Some(&(file_key, number)) if file_key != first_key => {
-                self.find_kept_version(file_key, number, timeout).await
-            }
-            None if first_parts.map(|(file_key, _)| file_key).next() != Some(&version.file_key) => Ok(None),
-            _ => Ok(first),
-        }
-    }
-
-    async fn find_kept_version(
+    pub(crate) async fn find_kept_version(
         &self,
         file_key: FileKey,
         version: Version,
@@ -259,7 +213,7 @@ impl Namespace {
     /// Describes `version` for the history of `origin`, with the path of its `counterpart`.
     async fn describe_traced(
         &self,
-        origin: &Location,
+        origin: (&Location, &FormerPaths),
         version: &FileVersion,
         counterpart: Option<&FileVersion>,
         policy: ReadPolicy,
@@ -272,16 +226,19 @@ impl Namespace {
         Ok(info)
     }
 
-    /// A version in a directory to which no path leads any more has only its name as its path.
+    /// A version in a directory to which no path leads any more has its former path, or else only its name.
     async fn describe_in_any_log(
         &self,
-        origin: &Location,
+        (origin, former_paths): (&Location, &FormerPaths),
         version: &FileVersion,
         policy: ReadPolicy,
     ) -> DriveResult<VersionInfo> {
         let parent = match version.file_key.directory {
             directory if directory == origin.file_key.directory => origin.parent.clone(),
-            directory => self.find_directory_path(directory, policy).await?.unwrap_or_default(),
+            directory => {
+                let path = self.find_directory_path(directory, policy).await?;
+                path.or_else(|| former_paths.get(&directory).cloned()).unwrap_or_default()
+            }
         };
         let info = VersionInfo {
             expired: self.check_not_expired(version).is_err(),

@@ -26,6 +26,7 @@ mod histories;
 mod lease_breaking;
 mod leases;
 mod marks;
+mod move_links;
 mod moved_retries;
 mod moves;
 mod orphans;

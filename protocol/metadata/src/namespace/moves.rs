@@ -14,6 +14,7 @@ use crate::namespace::commits::Change;
 use crate::namespace::confirmed_paths::{ConfirmedPath, build_resolution_timeout};
 use crate::namespace::directory_moves::Ancestor;
 use crate::namespace::errors::build_conflict;
+use crate::namespace::move_links::link_move;
 use crate::namespace::replaced_trees::ReplacedDirectory;
 use crate::namespace::transactions::TransactionPlan;
 use crate::namespace::versions::{LogState, NewVersion};
@@ -236,6 +237,7 @@ impl TransactionPlan for MovePlan<'_> {
             copy.directory_id = Some(DirectoryId::derive(state.file_key, state.get_version() + 1));
         }
         let mut versions = vec![copy.with_attributes(destination.get_attributes()), tombstone];
+        link_move([DESTINATION, SOURCE], self.writes, states, &mut versions);
         if self.has_move_log {
             versions.push(self.namespace.draft_version(&states[MOVE_LOG], EntryKind::Tombstone, ""));
         }

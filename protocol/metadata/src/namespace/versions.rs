@@ -154,6 +154,7 @@ impl NewVersion {
                 base: None,
                 conflict,
                 lineage: Default::default(),
+                move_link: None,
                 provenance: match source.is_file() {
                     true => (source.manifest.provenance)
                         .derive_successor((source.file_key, source.get_etag()), state.file_key),
@@ -248,7 +249,14 @@ impl Namespace {
         timeout: Duration,
     ) -> DriveResult<NewVersion> {
         let content = self.copier.copy_content(source, state.file_key, state.first_key_version, timeout).await?;
-        Ok(NewVersion { content, ..NewVersion::from_source(source, state, name) })
+        let mut copy = NewVersion { content, ..NewVersion::from_source(source, state, name) };
+        // New keys give the same bytes another root object.
+        if source.entry.manifest.key_version < state.first_key_version
+            || !self.roster.get_roster().have_same_keys(source.file_key.directory, state.file_key.directory)
+        {
+            copy.manifest.content_id = source.get_content_id();
+        }
+        Ok(copy)
     }
 
     /// Returns a digest that changes when a server fails, restarts, joins or leaves. It is `None` while so many servers are

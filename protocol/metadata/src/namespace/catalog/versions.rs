@@ -7,7 +7,7 @@ use std::time::Duration;
 use meshdrive_consensus::paxos::MAX_VERSIONS_PER_READ;
 use meshdrive_core::conflicts::Conflict;
 use meshdrive_core::content::TreeRoot;
-use meshdrive_core::entry::{ContentId, Entry, EntryKind};
+use meshdrive_core::entry::{ContentId, Entry, EntryKind, MoveLink};
 use meshdrive_core::environment::{Table, WriteBatch};
 use meshdrive_core::ids::{DirectoryId, FileKey, MemberId, Version};
 use meshdrive_core::interface::{DriveResult, FileKind};
@@ -147,7 +147,9 @@ impl Catalog {
         Ok((row, moved_to))
     }
 
-    /// Returns the directory to which `tombstone` has moved `previous`. Usually the other part's head shows that.
+    /// Returns the directory to which `tombstone` has moved `previous`.
+    ///
+    /// For a move of a release that recorded no links, the other part's head usually shows that.
     async fn find_destination(
         &self,
         tombstone: &FileVersion,
@@ -155,11 +157,17 @@ impl Catalog {
         timeout: Duration,
     ) -> DriveResult<Option<DirectoryId>> {
         let Some(transaction) = &tombstone.entry.transaction else { return Ok(None) };
+        match tombstone.manifest.move_link.as_deref() {
+            Some(MoveLink::Counterpart { file_key, .. }) => return Ok(Some(file_key.directory)),
+            Some(MoveLink::Deletion) => return Ok(None),
+            None => {}
+        }
         if let [(file_key, version)] = transaction.other_parts[..]
             && let Some(entry) = self.find_stored_entry(file_key, version)
         {
             let copy = self.namespace.open_any_version(file_key, entry, "")?;
-            let is_copy = (copy.manifest.size, copy.manifest.modified_ns) == (previous.size, previous.modified_ns);
+            let is_copy = (copy.manifest.size, copy.manifest.modified_ns) == (previous.size, previous.modified_ns)
+                || previous.content.is_some_and(|(_, content_id)| copy.get_content_id() == Some(content_id));
             return Ok((is_copy && !copy.is_tombstone()).then_some(file_key.directory));
         }
         Ok(self.namespace.find_counterpart(tombstone, timeout).await?.map(|copy| copy.file_key.directory))
