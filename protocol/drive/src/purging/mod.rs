@@ -3,6 +3,7 @@
 //! A chunk that is patched, or of which a file uses only a range, keeps the bytes that were overwritten.
 
 mod earlier_encryptions;
+mod later_encryptions;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -87,8 +88,8 @@ impl Services {
         Ok(())
     }
 
-    /// Purges the earlier versions with the bytes of `target`. Returns their chunks and patches and those of `target`,
-    /// or `None` if the servers no longer have that.
+    /// Purges the earlier versions with the bytes of `target`. Returns their chunks and patches, those of `target` and
+    /// those of its later encryptions, or `None` if the servers no longer have that.
     async fn purge_earlier_encryptions(
         &self,
         target: &FileVersion,
@@ -103,7 +104,8 @@ impl Services {
         }
         let (earlier_versions, is_complete) = self.list_earlier_encryptions(target, get_root(newest), timeout).await?;
         report.incomplete |= !is_complete;
-        let mut object_ids = BTreeSet::new();
+        let (mut object_ids, is_complete) = Box::pin(self.list_later_objects(target, timeout)).await?;
+        report.incomplete |= !is_complete;
         for version in earlier_versions.iter().chain([target]) {
             self.purge_tree(version, timeout.into(), report).await?;
             object_ids.extend(
