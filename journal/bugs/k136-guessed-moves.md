@@ -18,7 +18,7 @@ Found by model-run testing (K136).
 | A link in the clear | Servers of a closed volume need none, and it would change the signed encoding. |
 | Derive a replaced directory's path | Its ID is a hash, and no head names it any more. |
 
-**Cost.** About 37 bytes in each end, and the other directory's path. A history reads one version less for each move, and the catalog none. A file set that uploads a deleted file's bytes again is no longer shown as a move.
+**Cost.** About 37 bytes in each end, and the other directory's path. A history reads one version less for each move. The catalog at first trusted the link alone, and hid a deletion whose copy a restore had undone; an existing scenario showed that. A file set that uploads a deleted file's bytes again is no longer shown as a move.
 
 **Remaining.** Moves from before 0.4.0 are still inferred. A link whose other end is collected gives no path. A move between volumes is a copy and a deletion.
 

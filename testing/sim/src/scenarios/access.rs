@@ -188,18 +188,20 @@ fn grant_opens_the_history_and_revocation_changes_only_its_volume_key() -> Drive
     }
     office.set_access("hr", "payroll", Some(Write));
     let paths = ["hr/a", "legal/a", "a"];
-    let get_content_ids = || {
+    let list_roots = || {
         let set_attributes = |path| {
             let (alice, path) = (office.get_peer(ALICE), parse_path(path));
             let base_etag =
                 Some(office.simulation.block_on(alice.get_info(&path, ReadOptions::default())).unwrap().etag);
             let options = WriteOptions { base_etag, ..WriteOptions::default() };
-            office.simulation.block_on(alice.set_attributes(&path, options)).unwrap().content_id
+            office.simulation.block_on(alice.set_attributes(&path, options)).unwrap();
+            let version = office.simulation.block_on(alice.namespace.read_newest_at_path(&path, CALL_TIMEOUT));
+            version.unwrap().unwrap().entry.content.unwrap().root
         };
         paths.map(set_attributes)
     };
     paths.iter().try_for_each(|path| office.append_text(ALICE, path, "old").map(drop))?;
-    let (earlier_ids, bob_peer) = (get_content_ids(), office.get_peer(BOB));
+    let (earlier_roots, bob_peer) = (list_roots(), office.get_peer(BOB));
     office.simulation.block_on(bob_peer.acquire_lease(
         &parse_path("hr/a"),
         CALL_TIMEOUT * 5,
@@ -210,8 +212,8 @@ fn grant_opens_the_history_and_revocation_changes_only_its_volume_key() -> Drive
     set_group(false)?;
     assert!(office.simulation.get_time() - start_time < Duration::from_secs(12));
     assert!(office.simulation.block_on(events.next()).unwrap().is_err());
-    let later_ids = get_content_ids();
-    assert!(later_ids[0] != earlier_ids[0] && later_ids[1..] == earlier_ids[1..]);
+    let later_roots = list_roots();
+    assert!(later_roots[0] != earlier_roots[0] && later_roots[1..] == earlier_roots[1..]);
     assert_forbidden(office.read_text(BOB, "hr/a"));
     office.append_text(ALICE, "hr/b", "new")?;
     office.simulation.block_on(admin.membership.rotate_volume_key("hr", CALL_TIMEOUT))?;

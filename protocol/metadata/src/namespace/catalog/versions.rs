@@ -147,9 +147,7 @@ impl Catalog {
         Ok((row, moved_to))
     }
 
-    /// Returns the directory to which `tombstone` has moved `previous`.
-    ///
-    /// For a move of a release that recorded no links, the other part's head usually shows that.
+    /// Returns the directory to which `tombstone` has moved `previous`. Usually the other part's head shows that.
     async fn find_destination(
         &self,
         tombstone: &FileVersion,
@@ -158,11 +156,18 @@ impl Catalog {
     ) -> DriveResult<Option<DirectoryId>> {
         let Some(transaction) = &tombstone.entry.transaction else { return Ok(None) };
         match tombstone.manifest.move_link.as_deref() {
-            Some(MoveLink::Counterpart { file_key, .. }) => return Ok(Some(file_key.directory)),
+            Some(&MoveLink::Counterpart { file_key, version, .. }) => {
+                // A restore may have kept only the tombstone.
+                let other = self.find_stored_entry(file_key, version).and_then(|entry| entry.transaction);
+                if other.is_some_and(|other| other.id == transaction.id) {
+                    return Ok(Some(file_key.directory));
+                }
+            }
             Some(MoveLink::Deletion) => return Ok(None),
             None => {}
         }
-        if let [(file_key, version)] = transaction.other_parts[..]
+        if tombstone.manifest.move_link.is_none()
+            && let [(file_key, version)] = transaction.other_parts[..]
             && let Some(entry) = self.find_stored_entry(file_key, version)
         {
             let copy = self.namespace.open_any_version(file_key, entry, "")?;
