@@ -48,5 +48,5 @@ pub use min_version::read_at_least;
 pub use moved_files::find_moved_path;
 pub use outages::{is_outage, retry_during_outage, stream_across_outages};
 pub use pager::{DirectoryPager, list_all_entries};
-pub use retry::{generate_idempotency_key, retry_write};
+pub use retry::{OVERLOAD_RETRY_DELAY, generate_idempotency_key, retry_write};
 pub use version_order::{VersionOrder, compare_versions};

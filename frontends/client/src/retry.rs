@@ -1,5 +1,7 @@
 //! Retrying a write until its outcome is known.
 
+mod backpressure;
+
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -8,6 +10,8 @@ use meshdrive_core::backoff::Backoff;
 use meshdrive_core::interface::{DriveError, DriveResult, WriteOptions};
 use tokio::time::Instant;
 
+use self::backpressure::Backpressure;
+pub use self::backpressure::OVERLOAD_RETRY_DELAY;
 use crate::outages::{get_outage_period, is_outage};
 
 /// Retries start for this many of the write's timeouts after the first failure.
@@ -32,11 +36,28 @@ pub fn generate_idempotency_key() -> String {
 /// applied and no later one settled it. After any other error the write is never applied.
 ///
 /// A long upload that an outage or a restart interrupts is retried for longer, and anew after each attempt that got
-/// further than all earlier ones. The peer then sends only what the servers lack.
-pub async fn retry_write<T, F>(mut options: WriteOptions, mut write: impl FnMut(WriteOptions) -> F) -> DriveResult<T>
+/// further than all earlier ones. The peer then sends only what the servers lack. After [`DriveError::Overloaded`], a
+/// write is retried for as long as other writes of this process succeed.
+pub fn retry_write<T, F>(
+    options: WriteOptions,
+    write: impl FnMut(WriteOptions) -> F,
+) -> impl Future<Output = DriveResult<T>>
 where
     F: Future<Output = DriveResult<T>>,
 {
+    static BACKPRESSURE: Backpressure = Backpressure::new();
+    retry_with_backpressure(&BACKPRESSURE, options, write)
+}
+
+async fn retry_with_backpressure<T, F>(
+    backpressure: &Backpressure,
+    mut options: WriteOptions,
+    mut write: impl FnMut(WriteOptions) -> F,
+) -> DriveResult<T>
+where
+    F: Future<Output = DriveResult<T>>,
+{
+    let mut success_count = backpressure.count_successes();
     options.idempotency_key.get_or_insert_with(generate_idempotency_key);
     let mut first_failure_time = None;
     let mut is_outcome_unknown = false;
@@ -45,12 +66,19 @@ where
     loop {
         let sent_bytes = Arc::<AtomicU64>::default();
         let error = match SENT_BYTES.scope(sent_bytes.clone(), write(options.clone())).await {
-            Ok(result) => return Ok(result),
+            Ok(result) => {
+                backpressure.record_success();
+                return Ok(result);
+            }
             Err(error) => error,
         };
         let sent_bytes = sent_bytes.load(Ordering::Relaxed);
         if sent_bytes > max_sent_bytes {
             (max_sent_bytes, first_failure_time) = (sent_bytes, None);
+        }
+        let is_overloaded = matches!(error, DriveError::Overloaded(_));
+        if is_overloaded && backpressure.count_successes() > success_count {
+            (success_count, first_failure_time) = (backpressure.count_successes(), None);
         }
         let is_interrupted = max_sent_bytes > MAX_UNSTARTED_BYTES;
         match error {
@@ -70,12 +98,17 @@ where
             return Err(if is_outcome_unknown { DriveError::OutcomeUnknown } else { error });
         }
         tokio::time::sleep(backoff.take_delay()).await;
+        if is_overloaded {
+            backpressure.wait_for_retry(retry_period).await;
+        }
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use futures::future::ready;
+    use std::cell::Cell;
+
+    use futures::future::{join_all, ready};
     use meshdrive_core::interface::DriveError::{OutcomeUnknown, StaleVersion, Unavailable};
 
     use super::*;
@@ -124,6 +157,31 @@ mod tests {
         assert_eq!(count_timeouts_until_failure(&[50 << 20]).await, 10);
         assert_eq!(count_timeouts_until_failure(&[50 << 20; 30]).await, 10);
         assert_eq!(count_timeouts_until_failure(&[50 << 20, 0, 0, 0, 0, 60 << 20]).await, 16);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn batch_that_takes_many_retry_periods_completes_with_few_refusals() {
+        let (backpressure, attempt_count, next_time) = (Backpressure::new(), Cell::new(0), Cell::new(Instant::now()));
+        // The drive takes 2 writes a second.
+        let write = |_| {
+            attempt_count.update(|count| count + 1);
+            let is_admitted = Instant::now() >= next_time.get();
+            next_time.update(|time| if is_admitted { Instant::now() + Duration::from_millis(500) } else { time });
+            ready(if is_admitted { Ok(()) } else { Err(DriveError::Overloaded("busy".into())) })
+        };
+        let writes = (0..200).map(|_| retry_with_backpressure(&backpressure, WriteOptions::default(), write));
+        assert_eq!(join_all(writes).await, vec![Ok(()); 200]);
+        // A retry of each write once a second would make over 10,000 attempts.
+        assert!(attempt_count.get() < 3000, "{attempt_count:?}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn overloaded_writes_fail_together_if_none_succeeds() {
+        let (backpressure, options, start_time) = (Backpressure::new(), WriteOptions::default(), Instant::now());
+        let write = |_| ready(Err::<(), _>(DriveError::Overloaded("busy".into())));
+        let results = join_all((0..2000).map(|_| retry_with_backpressure(&backpressure, options.clone(), write))).await;
+        assert!(results.iter().all(Result::is_err));
+        assert!(start_time.elapsed() < options.timeout * (2 * RETRY_PERIOD_IN_TIMEOUTS + 1));
     }
 
     #[tokio::test(start_paused = true)]

@@ -253,6 +253,12 @@ impl Link {
             || self.outbound_budgets.iter().chain(&self.chain_budgets).any(OutboundBudget::is_in_use)
     }
 
+    /// Returns whether a packet that was sent within the last `duration` has been acknowledged.
+    pub(crate) fn has_recent_ack(&self, duration: Duration) -> bool {
+        let (acks, start_time) = (&self.controller.acks, Instant::now().checked_sub(duration));
+        start_time.map_or_else(|| acks.get_count() > 0, |time| acks.has_ack_since(time.into_std()))
+    }
+
     pub(crate) fn get_stall_start(&self) -> Option<Instant> {
         *self.stalled_since.borrow()
     }

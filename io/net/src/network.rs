@@ -177,6 +177,12 @@ impl Network {
         peers
     }
 
+    /// Returns whether a server has acknowledged a packet of the last `duration`, however late it answers requests.
+    pub fn has_server_contact(&self, duration: Duration) -> bool {
+        let topology = self.get_topology();
+        self.list_links().iter().any(|(peer, link)| topology.is_server(*peer) && link.has_recent_ack(duration))
+    }
+
     /// Returns why the last dial of `peer`, or the last connection to it, failed. It is `None` while there is a connection.
     pub fn get_connection_error(&self, peer: PeerId) -> Option<String> {
         let neighbors = self.neighbors.lock();
@@ -433,6 +439,13 @@ impl Transport for Network {
             link.map(|link| link.get_round_trip()).or_else(|| self.relayed_round_trips.lock().get(&site).copied())?;
         // Callers derive their resends, pings and hedges from it, all of which would sustain an overload.
         Some(round_trip + self.endpoint.ack_margin.get_overload_delay())
+    }
+
+    fn get_min_round_trip_time(&self, peer: PeerId) -> Option<Duration> {
+        let link = self.neighbors.lock().get(&peer).and_then(Neighbor::get_best_link).cloned();
+        link.map(|link| link.connection.min_rtt()).or_else(|| {
+            Some(self.get_round_trip_time(peer)?.saturating_sub(self.endpoint.ack_margin.get_overload_delay()))
+        })
     }
 
     fn get_visits(&self) -> Visits {

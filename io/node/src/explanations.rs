@@ -11,6 +11,7 @@ use meshdrive_core::ids::PeerId;
 use meshdrive_core::interface::{DriveError, DriveResult, DriveStream, FileReader, NOT_SAVED, VersionInfo};
 use meshdrive_core::liveness::Liveness;
 use meshdrive_core::roster::PeerKind;
+use meshdrive_net::Network;
 use meshdrive_roster::RosterStore;
 
 use crate::Node;
@@ -24,12 +25,15 @@ pub(crate) const LOCK_OUTCOME: Option<&str> = Some("the file was not locked");
 /// A cause with one of these terms is about the protocol, and goes only to the log.
 const PROTOCOL_TERMS: [&str; 9] =
     ["shard", "the log", "acceptor", "quorum", "slot", "ballot", "holder", "receipt", "object"];
+/// A laptop is online while a server has acknowledged a packet within this time. It exceeds the interval of its polls.
+const CONTACT_LIFETIME: Duration = Duration::from_secs(5);
 
 #[derive(Clone)]
 pub(crate) struct ErrorExplainer {
     peer_id: PeerId,
     roster: Arc<RosterStore>,
     liveness: Arc<dyn Liveness>,
+    network: Arc<Network>,
 }
 
 impl ErrorExplainer {
@@ -40,7 +44,9 @@ impl ErrorExplainer {
         tracing::debug!(%cause, outcome, "the drive is unavailable");
         let roster = self.roster.get_roster();
         let is_laptop = roster.get_peer(self.peer_id).is_some_and(|peer| peer.kind == PeerKind::Laptop);
-        let is_offline = is_laptop && !roster.iterate_servers().any(|server| self.liveness.is_live(server.id));
+        let is_offline = is_laptop
+            && !roster.iterate_servers().any(|server| self.liveness.is_live(server.id))
+            && !self.network.has_server_contact(CONTACT_LIFETIME);
         let shortage = describe_shortage(cause).map_or(String::new(), |shortage| format!(": {shortage}"));
         let timeout_cause = format!("too few servers answered in time{shortage}. Try again, or see `meshdrive status`");
         let explanation = if is_offline {
@@ -82,7 +88,7 @@ fn is_protocol_cause(cause: &str) -> bool {
 impl Node {
     fn build_explainer(&self) -> ErrorExplainer {
         let (peer_id, roster) = (self.environment.peer_id, self.roster.clone());
-        ErrorExplainer { peer_id, roster, liveness: self.liveness.clone() }
+        ErrorExplainer { peer_id, roster, liveness: self.liveness.clone(), network: self.network.clone() }
     }
 
     pub(crate) fn explain_result<T>(&self, result: DriveResult<T>, outcome: Option<&str>) -> DriveResult<T> {

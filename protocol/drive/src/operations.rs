@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use futures::{StreamExt, TryStreamExt};
+use meshdrive_consensus::admission::PermitError;
 use meshdrive_core::ids::FileKey;
 use meshdrive_core::interface::{
     Body, ChangeFilter, ChangeList, Consistency, DirectoryPage, Drive, DriveError, DriveResult, DriveSpace,
@@ -40,10 +41,23 @@ fn check_catalog_options(options: ReadOptions) -> DriveResult<()> {
 }
 
 impl Services {
-    /// Every write runs through this, so that no loss of access denies one that has taken effect.
-    async fn run_write<T, F: Future<Output = DriveResult<T>>>(&self, write: impl FnOnce() -> F) -> DriveResult<T> {
+    /// Every write runs through this, so that it is admitted, and no loss of access denies one that has taken effect.
+    async fn run_write<T, F: Future<Output = DriveResult<T>>>(
+        &self,
+        path: Option<&DrivePath>,
+        options: WriteOptions,
+        write: impl FnOnce(WriteOptions) -> F,
+    ) -> DriveResult<T> {
+        let directory = path.and_then(|path| path.as_str().rsplit_once('/')).map_or("", |(directory, _)| directory);
         let start_version = self.roster.get_roster().version;
-        self.namespace.qualify_refusal(start_version, write().await)
+        let (admission, timeout) = (&self.consensus.proposer.write_admission, options.timeout);
+        let result =
+            admission.run_write(directory, timeout, |timeout| write(WriteOptions { timeout, ..options })).await;
+        let result = result.map_err(|error| match error {
+            PermitError::Overload | PermitError::Timeout(_) => DriveError::Overloaded(error.to_string()),
+            PermitError::NoReply(_) => DriveError::Unavailable(error.to_string()),
+        })?;
+        self.namespace.qualify_refusal(start_version, result)
     }
 }
 
@@ -77,7 +91,11 @@ impl Drive for Services {
         body: Body,
         options: WriteOptions,
     ) -> DriveResult<VersionInfo> {
-        self.finish_save(path, self.run_write(|| self.saver.save_file(path, mode, body, options)).await).await
+        self.finish_save(
+            path,
+            self.run_write(Some(path), options, |options| self.saver.save_file(path, mode, body, options)).await,
+        )
+        .await
     }
 
     async fn write_file_set(
@@ -85,7 +103,7 @@ impl Drive for Services {
         parts: DriveStream<FileSetPart>,
         options: WriteOptions,
     ) -> DriveResult<Vec<VersionInfo>> {
-        let result = self.run_write(|| self.saver.save_file_set(parts, options)).await;
+        let result = self.run_write(None, options, |options| self.saver.save_file_set(parts, options)).await;
         let versions = match &result {
             Ok(saved) => saved.as_slice(),
             Err(DriveError::StaleVersion(Some(current)) | DriveError::PreconditionRequired(current)) => {
@@ -104,34 +122,57 @@ impl Drive for Services {
         version: u64,
         options: WriteOptions,
     ) -> DriveResult<VersionInfo> {
-        self.finish_save(path, self.run_write(|| self.namespace.save_copy(path, source, version, options)).await).await
+        self.finish_save(
+            path,
+            self.run_write(Some(path), options, |options| self.namespace.save_copy(path, source, version, options))
+                .await,
+        )
+        .await
     }
 
     async fn set_attributes(&self, path: &DrivePath, options: WriteOptions) -> DriveResult<VersionInfo> {
-        self.finish_save(path, self.run_write(|| self.namespace.set_attributes(path, options)).await).await
+        self.finish_save(
+            path,
+            self.run_write(Some(path), options, |options| self.namespace.set_attributes(path, options)).await,
+        )
+        .await
     }
 
     async fn delete_file(&self, path: &DrivePath, options: WriteOptions) -> DriveResult<VersionInfo> {
-        self.finish_save(path, self.run_write(|| self.namespace.delete_file(path, options)).await).await
+        self.finish_save(
+            path,
+            self.run_write(Some(path), options, |options| self.namespace.delete_file(path, options)).await,
+        )
+        .await
     }
 
     async fn move_entry(&self, request: MoveRequest, options: WriteOptions) -> DriveResult<VersionInfo> {
         let (source, destination) = (request.from.clone(), request.to.clone());
-        let result = self.run_write(|| self.namespace.move_entry(request, options)).await;
+        let result =
+            self.run_write(Some(&destination), options, |options| self.namespace.move_entry(request, options)).await;
         self.pins.record_reply(&source, &result);
         self.finish_save(&destination, result).await
     }
 
     async fn create_directory(&self, path: &DrivePath, options: WriteOptions) -> DriveResult<VersionInfo> {
-        self.finish_save(path, self.run_write(|| self.namespace.create_directory(path, options)).await).await
+        self.finish_save(
+            path,
+            self.run_write(Some(path), options, |options| self.namespace.create_directory(path, options)).await,
+        )
+        .await
     }
 
     async fn remove_directory(&self, path: &DrivePath, options: WriteOptions) -> DriveResult<VersionInfo> {
-        self.finish_save(path, self.run_write(|| self.namespace.remove_directory(path, options)).await).await
+        self.finish_save(
+            path,
+            self.run_write(Some(path), options, |options| self.namespace.remove_directory(path, options)).await,
+        )
+        .await
     }
 
     async fn mark_directory(&self, path: &DrivePath, timeout: Duration) -> DriveResult<TreeMark> {
-        self.namespace.mark_directory(path, timeout).await
+        let options = WriteOptions { timeout, ..WriteOptions::default() };
+        self.run_write(Some(path), options, |options| self.namespace.mark_directory(path, options.timeout)).await
     }
 
     async fn list_directory(
@@ -198,7 +239,8 @@ impl Drive for Services {
     }
 
     async fn acquire_lease(&self, path: &DrivePath, ttl: Duration, options: WriteOptions) -> DriveResult<LeaseGrant> {
-        let result = self.run_write(|| self.namespace.acquire_lease(path, ttl, options)).await;
+        let result =
+            self.run_write(Some(path), options, |options| self.namespace.acquire_lease(path, ttl, options)).await;
         self.pins.record_reply(path, &result);
         self.finish_reply(result).await
     }

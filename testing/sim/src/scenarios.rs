@@ -28,6 +28,7 @@ mod moved_directories;
 mod namespace;
 mod new_directories;
 mod orphans;
+mod overload;
 mod partial_moves;
 mod pins;
 mod quotas;

@@ -3,6 +3,7 @@
 use axum::Json;
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
+use meshdrive_client::OVERLOAD_RETRY_DELAY;
 use meshdrive_client::wire::{PROBLEM_MEDIA_TYPE, ProblemDetails, VERSION_HEADER};
 use meshdrive_core::interface::DriveError;
 
@@ -12,6 +13,9 @@ pub fn respond_with_problem(problem: ProblemDetails) -> Response {
     let mut response = (status, [(header::CONTENT_TYPE, PROBLEM_MEDIA_TYPE)], Json(&problem)).into_response();
     if let Some(version) = problem.version {
         response.headers_mut().insert(VERSION_HEADER, version.into());
+    }
+    if status == StatusCode::TOO_MANY_REQUESTS {
+        response.headers_mut().insert(header::RETRY_AFTER, OVERLOAD_RETRY_DELAY.as_secs().into());
     }
     if status == StatusCode::UNAUTHORIZED {
         response.headers_mut().insert(header::WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));

@@ -7,7 +7,8 @@ use futures::future::{join_all, try_join_all};
 use meshdrive_core::encryption::SecretKey;
 use meshdrive_core::environment::{METHODS, Method, MethodDeclaration, Priority, Senders, Transport};
 use meshdrive_core::ids::PeerId;
-use meshdrive_core::interface::{Administration, RemovalRequest, Role};
+use meshdrive_core::interface::{Administration, DriveError, RemovalRequest, Role};
+use meshdrive_core::liveness::Liveness;
 use meshdrive_core::roster::Peer;
 
 use super::*;
@@ -96,4 +97,25 @@ async fn each_method_admits_exactly_its_declared_senders() -> anyhow::Result<()>
         assert!(!list_allowed_peers(method.get_declaration().senders).contains(&"reader-laptop"), "{method:?}");
     }
     Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn laptop_whose_servers_answer_no_poll_is_not_told_that_it_is_offline() -> anyhow::Result<()> {
+    let directory = tempfile::tempdir()?;
+    let nodes = start_peers(directory.path()).await?;
+    let (servers, laptop) = (&nodes[..3], &nodes[3]);
+    for server in servers {
+        server.network.register_handler(Method::POLL, Arc::new(|_, _| Box::pin(std::future::pending())));
+    }
+    let is_explained_as_slow = || {
+        let result = laptop.explain_result::<()>(Err(DriveError::Unavailable("no quorum".to_owned())), None);
+        result.is_err_and(|error| error.to_string().contains("too few servers answered in time"))
+    };
+    let has_live_server = || servers.iter().any(|server| laptop.liveness.is_live(server.environment.peer_id));
+    let wait_for_explanation = async {
+        while has_live_server() || !is_explained_as_slow() || has_live_server() {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    };
+    Ok(tokio::time::timeout(TIMEOUT, wait_for_explanation).await?)
 }

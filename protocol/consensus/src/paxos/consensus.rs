@@ -10,6 +10,7 @@ use meshdrive_core::ids::{PeerId, ShardId};
 use meshdrive_roster::RosterStore;
 use prometheus_client::registry::Registry;
 
+use crate::admission::WriteAdmission;
 use crate::heads::HeadStore;
 use crate::paxos::acceptor::Acceptor;
 use crate::paxos::client::AcceptorClient;
@@ -64,8 +65,15 @@ impl Consensus {
         let predicate = Box::new(move |server| shared_function(server).is_some());
         let shared_function = find_downtime.clone();
         let is_down = Box::new(move |server| shared_function(server) > Some(Duration::ZERO));
-        let proposer =
-            Arc::new(Proposer::new(reader.clone(), roster_lease.clone(), events.clone(), predicate, is_down));
+        let admission = WriteAdmission::start(reader.environment.clone(), reader.roster.clone(), predicate.clone());
+        let proposer = Arc::new(Proposer::new(
+            reader.clone(),
+            roster_lease.clone(),
+            events.clone(),
+            predicate,
+            is_down,
+            admission,
+        ));
         let recovery = Recovery::start(reader.clone(), acceptor, proposer.clone(), find_downtime);
         Arc::new(Self { reader, proposer, recovery, roster_lease, events })
     }

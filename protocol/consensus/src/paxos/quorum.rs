@@ -232,12 +232,13 @@ impl<'a, T: Send + 'a> Round<'a, T> {
 
     fn send_requests(&mut self, is_preferred: impl Fn(&T) -> bool) {
         let deferred = std::mem::take(&mut self.deferred);
+        let may_repeat = || self.environment.retry_budget.try_acquire(self.environment.get_time());
         for (index, acceptor) in self.group.acceptors.iter().enumerate() {
             let is_answered = self.tally.answers[index].as_ref().is_some_and(|answer| is_preferred(&answer.value));
             if !is_answered
                 && !self.excluded.contains(acceptor)
                 && !deferred.contains(acceptor)
-                && (self.pending_indexes.insert(index) || self.repeats_pending_calls)
+                && (self.pending_indexes.insert(index) || self.repeats_pending_calls && may_repeat())
             {
                 self.calls.push((self.begin_call)(index));
             }

@@ -80,6 +80,11 @@ declare_methods! {
     200 COMPARE_RANGES: Servers,
     201 FETCH_HEADS: Servers,
 
+    // consensus::admission
+    290 REQUEST_PERMITS: Members,
+    291 REPORT_WRITES: WritersAndServers,
+    292 ANNOUNCE_CONGESTION: Servers,
+
     // consensus::paxos
     300 PREPARE: WritersAndServers,
     301 ACCEPT: WritersAndServers,

@@ -9,7 +9,7 @@ use super::MonotonicTime;
 /// Each admitted write earns this many retries.
 const RETRIES_PER_WRITE: f64 = 0.1;
 /// Lets a peer without writes recover from lost messages.
-const RETRIES_PER_SECOND: f64 = 2.0;
+const RETRIES_PER_SECOND: f64 = 1.0;
 const MAX_BALANCE: f64 = 10.0;
 
 /// A token bucket that limits duplicate requests while the servers are congested.
@@ -19,8 +19,8 @@ pub struct RetryBudget(Mutex<BudgetState>);
 #[derive(Default)]
 struct BudgetState {
     congestion_end: MonotonicTime,
-    /// How far the balance was below `MAX_BALANCE` at `update_time`.
-    deficit: f64,
+    /// The retries that were left at `update_time`.
+    balance: f64,
     update_time: MonotonicTime,
 }
 
@@ -33,13 +33,17 @@ impl RetryBudget {
     /// Makes [`Self::is_congested`] hold for at least `duration` after `now`.
     pub fn extend_congestion(&self, now: MonotonicTime, duration: Duration) {
         let mut state = self.0.lock();
+        if now >= state.congestion_end {
+            // With full buckets, thousands of peers would all retry at the worst moment.
+            (state.balance, state.update_time) = (1.0, now);
+        }
         state.congestion_end = state.congestion_end.max(now + duration);
     }
 
     /// Adds the retries that one write earns.
     pub fn record_write(&self) {
         let mut state = self.0.lock();
-        state.deficit = (state.deficit - RETRIES_PER_WRITE).max(0.0);
+        state.balance = (state.balance + RETRIES_PER_WRITE).min(MAX_BALANCE);
     }
 
     /// Returns whether a request that is still pending may be duplicated now, and counts that duplicate.
@@ -49,9 +53,9 @@ impl RetryBudget {
             return true;
         }
         let refill = now.saturating_sub(state.update_time).as_secs_f64() * RETRIES_PER_SECOND;
-        (state.deficit, state.update_time) = ((state.deficit - refill).max(0.0), now);
-        let has_token = state.deficit + 1.0 <= MAX_BALANCE;
-        state.deficit += f64::from(has_token);
+        (state.balance, state.update_time) = ((state.balance + refill).min(MAX_BALANCE), now);
+        let has_token = state.balance >= 1.0;
+        state.balance -= f64::from(has_token);
         has_token
     }
 }
@@ -66,7 +70,7 @@ mod tests {
         let count_retries = |seconds| (0..100).filter(|_| budget.try_acquire(Duration::from_secs(seconds))).count();
         assert_eq!(count_retries(0), 100);
         budget.extend_congestion(Duration::ZERO, Duration::from_secs(2));
-        assert_eq!([count_retries(0), count_retries(1)], [10, 2]);
+        assert_eq!([count_retries(0), count_retries(1)], [1, 1]);
         (0..35).for_each(|_| budget.record_write());
         assert_eq!([count_retries(1), count_retries(2)], [3, 100]);
     }

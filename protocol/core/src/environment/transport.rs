@@ -114,6 +114,11 @@ pub trait Transport: Send + Sync {
     /// Returns the estimated round-trip time to `peer`, if one is known.
     fn get_round_trip_time(&self, peer: PeerId) -> Option<Duration>;
 
+    /// Like [`Self::get_round_trip_time`], but without any queueing. The default is for a transport that measures none.
+    fn get_min_round_trip_time(&self, peer: PeerId) -> Option<Duration> {
+        self.get_round_trip_time(peer)
+    }
+
     /// Returns the time since bytes of a reply below [`Priority::Control`] last arrived from `peer`, if any have.
     fn get_reply_idle_time(&self, peer: PeerId) -> Option<Duration>;
 

@@ -283,7 +283,13 @@ impl Liveness for ServerLiveness {
     }
 
     fn is_suspect(&self, server: PeerId) -> bool {
-        self.suspicions.is_suspect(server, self.environment.get_time())
-            || self.environment.transport.is_unresponsive(server)
+        let now = self.environment.get_time();
+        // Avoiding so many would only add classic rounds to the load that has delayed their replies.
+        let is_caused_by_load = || {
+            let max_count = (self.get_topology().monitor_ranking.len() / 3).max(MONITOR_COUNT - 1);
+            self.environment.retry_budget.is_congested(now) && self.suspicions.list_suspects(now).len() > max_count
+        };
+        (self.suspicions.is_suspect(server, now) || self.environment.transport.is_unresponsive(server))
+            && !is_caused_by_load()
     }
 }

@@ -98,6 +98,8 @@ impl Proposer {
         let queueing_delay = self.environment.get_time().saturating_sub(start_time + group.network_round_trip);
         self.client.queueing_delay.add_sample(queueing_delay);
         self.save_window.add_sample(queueing_delay);
+        let round_duration = self.environment.get_time().saturating_sub(start_time);
+        self.write_admission.record_round(&group.acceptors, group.quorum_size, round_duration, queueing_delay);
         self.silent_shards.record_answer(group.shard, self.environment.get_time());
     }
 

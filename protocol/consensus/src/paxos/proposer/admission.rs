@@ -170,7 +170,8 @@ impl Drop for SavePermit<'_> {
 impl Proposer {
     /// Returns how many saves the current overload has refused, or 0 if there has been none for some seconds.
     pub fn count_recent_refusals(&self) -> u64 {
-        self.save_window.backlog.lock().count_recent_refusals(self.environment.get_time())
+        let own_count = self.save_window.backlog.lock().count_recent_refusals(self.environment.get_time());
+        own_count + self.write_admission.count_recent_refusals()
     }
 }
 

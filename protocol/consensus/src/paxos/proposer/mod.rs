@@ -36,6 +36,7 @@ use self::locks::LogLocks;
 pub use self::locks::QueueWait;
 pub use self::silent_shards::SaveAdmission;
 use self::silent_shards::SilentShards;
+use crate::admission::WriteAdmission;
 use crate::paxos::client::AcceptorClient;
 use crate::paxos::client::batcher::{RequestBatcher, create_request_batcher};
 use crate::paxos::events::EventSender;
@@ -60,6 +61,8 @@ pub struct Proposer {
     /// Holds for the suspect servers that are not live.
     is_down: ServerPredicate,
     metrics: Metrics,
+    /// Admits the writes of clients, by the queueing delays of this proposer's rounds.
+    pub write_admission: Arc<WriteAdmission>,
     save_window: SaveWindow,
     batches: ProposalBatches,
     silent_shards: SilentShards,
@@ -75,6 +78,7 @@ impl Proposer {
         events: EventSender,
         is_suspect: ServerPredicate,
         is_down: ServerPredicate,
+        write_admission: Arc<WriteAdmission>,
     ) -> Self {
         let LogReader { environment, roster, logs, client, metrics, .. } = (*reader).clone();
         let cutover_requests = create_request_batcher(environment.clone());
@@ -92,6 +96,7 @@ impl Proposer {
             is_suspect,
             is_down,
             metrics,
+            write_admission,
             save_window,
             batches: ProposalBatches::default(),
             silent_shards: SilentShards::default(),
