@@ -28,6 +28,27 @@ and `set_link_rate` limits a link. In `scenarios/overload.rs` a vote or a receip
 | Each writer's window alone | 400 | 141 | 5,459 | All fail | Fails |
 | With the retry budget, and without avoiding suspects | 1,142, most of the later ones after 30 s | 2,483 | 2,375 | 22 to 29 s, most fail | Fails |
 | With permits | 1,076 | 4,924, median 0.3 s | 0 | 247 to 336 ms | 68 ms |
+| With the holders' ping delays in the samples | 1,191 | 4,809, median 0.3 s | 0 | 82 to 213 ms | 68 ms |
+
+A quorum's votes hide the two slowest acceptors. They are in more shards, so their queues grew while the samples stayed at their target, and over half of the saves needed Accepts.
+
+## Goals
+
+| Goal | Result |
+| --- | --- |
+| 80% of the capacity is saved | Met in the model: 110 to 123 a second from the fifth second. With 120 laptops at 400 a second, 103 to 119. At 180 a second, 108 on average, with 3 s at 38 to 66. |
+| `overloaded` within 1 s | Met from the fourth second. Missed before: up to 2.8 s. Telling an overload from a burst takes 1.2 s, and 318 saves had left before the first permit. |
+| A light user at twice the quiet 68 ms | Nearly: 82 to 152 ms from the fifth second. Missed in the onset (851 ms), and at 180 a second (up to 1.2 s), where the sites reach their overloads at different times. |
+| Recovery within 2 s | Met. |
+| P4 during the overload | Not measured. |
+
+On real processes, with a debug build without the last change, on a shared host with a load average of about 60, one run each:
+
+| Load on 6 servers on one core | Result |
+| --- | --- |
+| The original case, 7,200 saves at 600 a second | 460 saved, 6,740 `overloaded` (median of all calls 0.4 s, slowest 4.4 s), no other error, no wrong reply, no aftermath |
+| 60 a second, which used the whole core | All saved |
+| 400 a second for 8 s | 228 saved, and the rest `overloaded`. The onset took 6 s: its 156 saves needed up to 7 s instead of 2.6, and the light user was refused. So real servers still repeat work that the model lacks. Which work was not counted. |
 
 ## What failed on the way
 

@@ -85,6 +85,8 @@ impl Services {
             (!servers.is_live(server) || servers.is_suspect(server)).then(|| servers.get_downtime(server))
         };
         let consensus = Consensus::start(environment.clone(), roster.clone(), heads.clone(), holder, find_downtime);
+        let blocks = block_service.clone();
+        consensus.proposer.write_admission.set_delay_source(move || blocks.estimate_queueing_delay());
         let is_local = |entry: &Entry| entry.content.as_ref().is_some_and(|content| store.contains(content.root.id));
         let eviction = needs_eviction(&environment, &roster, &heads, &*store).then(|| {
             Eviction::begin(&environment, &heads, Pins::list_pinned_directories(&environment.database), &is_local)

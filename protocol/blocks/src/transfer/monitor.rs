@@ -24,6 +24,9 @@ const EXTRA_TIMEOUT_LIFETIME: Duration = Duration::from_secs(3);
 /// A peer whose replies raise the ping timeout of [`Tolerance::High`] by this much is overloaded.
 const MIN_OVERLOAD_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// For how long the delay of a ping counts toward [`BlockService::estimate_queueing_delay`].
+const PING_DELAY_LIFETIME: Duration = Duration::from_millis(500);
+
 /// The most that the queue of this peer's own uplink adds to a wait. Longer samples come from pauses.
 const MAX_CONGESTION_DELAY: Duration = Duration::from_secs(5);
 
@@ -87,6 +90,8 @@ struct PeerActivity {
     /// For each [`Tolerance`], twice the queueing delay of a recent ping, and when that expires. Hedging around a busy
     /// peer only adds load.
     extra_timeouts: [(Duration, MonotonicTime); 2],
+    /// How much longer than the minimum round trip the last answered ping took, and when that expires.
+    ping_delay: (Duration, MonotonicTime),
     /// When the last ping was answered, if that answer reported an impaired disk.
     impairment_time: Option<MonotonicTime>,
 }
@@ -142,13 +147,17 @@ impl ActivityTable {
         }
         let reply = environment.call(peer, &PingRequest, SUSPICION_PERIOD);
         let due_at = now + environment.transport.get_round_trip_time(peer).unwrap_or_default();
+        let earliest_time = now + environment.transport.get_min_round_trip_time(peer).unwrap_or_default();
         let (table, runtime) = (self.clone(), environment.runtime.clone());
         environment.spawn(async move {
             if let Ok(reply) = reply.await {
                 let now = runtime.get_time();
                 table.record_reply(peer, now);
                 table.record_queueing_delay(peer, now.saturating_sub(due_at), now);
-                table.0.lock().entry(peer).or_default().impairment_time = reply.has_impaired_disk.then_some(now);
+                let mut peers = table.0.lock();
+                let activity = peers.entry(peer).or_default();
+                activity.impairment_time = reply.has_impaired_disk.then_some(now);
+                activity.ping_delay = (now.saturating_sub(earliest_time), now + PING_DELAY_LIFETIME);
             }
         });
     }
@@ -169,6 +178,19 @@ impl BlockService {
     pub(crate) fn is_overloaded(&self, peer: PeerId) -> bool {
         let now = self.environment.get_time();
         self.activity.get_activity(peer).get_extra_timeout(Tolerance::High, now) >= MIN_OVERLOAD_TIMEOUT
+    }
+
+    /// Returns the queueing delay of the slowest peers that transfers have just waited for.
+    ///
+    /// It is at most twice that of the second slowest, since one peer may be slow at any load.
+    pub fn estimate_queueing_delay(&self) -> Duration {
+        let (peers, now) = (self.activity.0.lock(), self.environment.get_time());
+        let delays =
+            peers.values().filter(|activity| now < activity.ping_delay.1).map(|activity| activity.ping_delay.0);
+        let (highest, second) = delays.fold((Duration::ZERO, Duration::ZERO), |(highest, second), delay| {
+            (highest.max(delay), second.max(highest.min(delay)))
+        });
+        highest.min(second * 2)
     }
 
     /// Pings `peer` whenever it has been silent for a while, and completes when a ping stays unanswered.

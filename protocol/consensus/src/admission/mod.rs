@@ -13,7 +13,7 @@ mod wait_queue;
 
 use std::collections::BTreeMap;
 use std::pin::pin;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::channel::oneshot::Receiver;
@@ -74,6 +74,8 @@ pub struct WriteAdmission {
     environment: Environment,
     roster: Arc<RosterStore>,
     is_suspect: Box<dyn Fn(PeerId) -> bool + Send + Sync>,
+    /// See [`Self::set_delay_source`].
+    delay_source: OnceLock<Box<dyn Fn() -> Duration + Send + Sync>>,
     state: Mutex<WriterState>,
 }
 
@@ -136,7 +138,19 @@ impl WriteAdmission {
         environment.serve(&Arc::new(environment.clone()), async |environment, _, AnnounceCongestion| {
             environment.retry_budget.extend_congestion(environment.get_time(), CONGESTION_LIFETIME * 2);
         });
-        Arc::new(Self { environment, roster, is_suspect: Box::new(is_suspect), state: Mutex::default() })
+        Arc::new(Self {
+            environment,
+            roster,
+            is_suspect: Box::new(is_suspect),
+            delay_source: OnceLock::new(),
+            state: Mutex::default(),
+        })
+    }
+
+    /// Makes each sample of an overload at least `estimate_delay`, the queueing delay of the holders that writes wait for.
+    /// The first call has effect.
+    pub fn set_delay_source(&self, estimate_delay: impl Fn() -> Duration + Send + Sync + 'static) {
+        self.delay_source.get_or_init(|| Box::new(estimate_delay));
     }
 
     /// Runs `write` once it is admitted, with what remains of `timeout`. After an error it has not been called.
@@ -276,7 +290,9 @@ impl WriteAdmission {
     fn take_load(&self) -> WriterLoad {
         let (mut state, now) = (self.state.lock(), self.environment.get_time());
         let is_limited = state.get_limiting_server(now).is_some();
-        let min_delay = if is_limited { state.server_delay } else { Duration::ZERO };
+        let delay_source = self.delay_source.get().filter(|_| state.is_overloaded);
+        let holder_delay = delay_source.map_or(Duration::ZERO, |estimate_delay| estimate_delay().min(MAX_SAMPLE));
+        let min_delay = if is_limited { state.server_delay.max(holder_delay) } else { Duration::ZERO };
         let samples = state.samples.drain(..).filter(|&(_, time)| now < time + CONGESTION_LIFETIME);
         let queueing_delays = samples.map(|(delay, _)| delay.max(min_delay)).collect();
         let WriterState { write_count, base_delay, .. } = *state;
