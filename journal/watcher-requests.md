@@ -50,6 +50,10 @@ The third and fourth rows grew with the number of laptops, and now do not. With 
 **Real processes,** development builds of 6a77c4d9 and of this change, one run each on a busy machine: 16 servers and 24 laptops all watch, at 20 office saves a second, 5 of them watched.
 A laptop sent 62 requests a second before and 43 after, including those of its own saves. It took 3.6% and 3.0% of a core, and a server sent 112 and 120 requests. No save failed. The second build also has other changes.
 
+The trace of the first section, repeated on commit 272c88af, had 10,005 polls, 6,697 lookups and 7 checks of content. Without any watcher it had 3,206 polls and 3,814 lookups, from the laptops' own saves.
+Each is one run, and the machine's load differed. So real office saves still cost a watcher about 2.7 polls and 1 lookup each, which is more than in the simulator. A shapefile's part has several records, which
+explains some of the polls. The source of the lookups was not found. Nothing was measured with 2,400 watchers or 1,500 listings.
+
 ## Options
 
 | Problem | Option | Verdict |
