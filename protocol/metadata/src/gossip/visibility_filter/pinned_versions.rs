@@ -173,10 +173,15 @@ impl VisibilityFilter {
         let watermark = self.watermarks.get_watermark(file_key);
         let returned = watermark.entry.or_else(|| self.read_part(file_key, watermark.version));
         let has_name = watermark.version > 0 && returned.as_ref().is_none_or(|returned| !returned.is_tombstone());
-        let Some(returned) = returned.filter(|returned| !self.list_replaced_pins(file_key, returned).is_empty()) else {
-            return EarlierState { version: watermark.version, has_name };
-        };
-        let state = self.context.environment.database.get_value::<EarlierState>(EARLIER_STATES, &file_key.to_bytes());
+        let returned_state = EarlierState { version: watermark.version, has_name };
+        let database = &self.context.environment.database;
+        let read_state = || database.get_value::<EarlierState>(EARLIER_STATES, &file_key.to_bytes());
+        // A laptop may know a part only from a summary. The stored state shows that its log is not settled.
+        let Some(returned) = returned else { return read_state().unwrap_or(returned_state) };
+        if self.list_replaced_pins(file_key, &returned).is_empty() {
+            return returned_state;
+        }
+        let state = read_state();
         // A name whose deletion a client has seen does not return. It is absent as before its first version.
         state.filter(|state| !state.has_name || has_name || returned.transaction.is_some()).unwrap_or_default()
     }
