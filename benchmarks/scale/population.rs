@@ -113,6 +113,7 @@ impl HeadWriter {
             lease: None,
             expiry: None,
             link: Default::default(),
+            prerequisites: Vec::new(),
             roster_version: 1,
             key_version: 1,
             request_id,

@@ -50,6 +50,9 @@ pub fn compute_expiry_digest(drive_id: DriveId, file_key: FileKey, version: Vers
 /// The most parent intents between a parent intent's outcome and the plain record that determines it, itself included.
 pub const MAX_INTENT_DEPTH: u8 = 32;
 
+/// The most [`Record::prerequisites`] of one record.
+pub const MAX_PREREQUISITES: usize = 12;
+
 /// Names the entry that creates the directory of a parent intent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ParentLink {
@@ -144,6 +147,9 @@ pub enum RecordKind {
     /// Like [`Self::Intent`], for a version in a directory whose creation is not decided yet.
     #[serde(serialize_with = "serialize_parent_intent", deserialize_with = "deserialize_parent_intent")]
     ParentIntent(Box<Intent>),
+    /// Like [`Self::Intent`] without a version: the next record follows only when this slot of another log is decided.
+    /// So that slot is decided while this log keeps its version and its lease.
+    Guard(FileKey, Slot),
 }
 
 /// The value of one slot. It repeats the log's whole state, so a head is useful without its predecessors.
@@ -167,6 +173,9 @@ pub struct Record {
     pub expiry: Option<Expiry>,
     /// Who may attest the path through this log.
     pub link: LinkState,
+    /// The slots of the intents and guards that were proposed together with this primary record, all in its directory.
+    /// It is decided only if each of them is. See [`Record::is_prerequisite_of`].
+    pub prerequisites: Vec<(FileKey, Slot)>,
     /// The roster against which role, signature and receipts are checked.
     pub roster_version: RosterVersion,
     /// The newest key version in that roster.
@@ -177,20 +186,24 @@ pub struct Record {
     pub writer: PeerId,
 }
 
-/// The encoding of [`Record::lease`], [`Record::expiry`] and [`Record::link`]. The first two variants encode like an
-/// `Option`, so records that were signed without the later fields keep their hashes.
+/// The encoding of [`Record::lease`], [`Record::expiry`], [`Record::link`] and [`Record::prerequisites`]. The first two
+/// variants encode like an `Option`, so records that were signed without the later fields keep their hashes.
 #[derive(Serialize, Deserialize)]
-enum LeaseAndExpiry<L> {
+enum LeaseAndExpiry<L, P> {
     None,
     Lease(Lease),
     Expiry(Expiry, Option<Lease>),
     Link(L, Option<Expiry>, Option<Lease>),
+    Prerequisites(P, L, Option<Expiry>, Option<Lease>),
 }
 
 impl Serialize for Record {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let Self { log, slot, previous_hash, kind, entry, lease_epoch, roster_version, key_version, .. } = self;
         let lease_and_expiry = match (self.expiry, self.lease) {
+            (expiry, lease) if !self.prerequisites.is_empty() => {
+                LeaseAndExpiry::Prerequisites(&self.prerequisites, &self.link, expiry, lease)
+            }
             (expiry, lease) if self.link != LinkState::default() => LeaseAndExpiry::Link(&self.link, expiry, lease),
             (None, None) => LeaseAndExpiry::None,
             (None, Some(lease)) => LeaseAndExpiry::Lease(lease),
@@ -206,11 +219,12 @@ impl<'de> Deserialize<'de> for Record {
         let (log, slot, previous_hash, kind, entry, lease_epoch, lease_and_expiry, origin) =
             Deserialize::deserialize(deserializer)?;
         let (roster_version, key_version, request_id, writer) = origin;
-        let (link, expiry, lease) = match lease_and_expiry {
+        let (prerequisites, link, expiry, lease) = match lease_and_expiry {
             LeaseAndExpiry::None => Default::default(),
-            LeaseAndExpiry::Lease(lease) => (LinkState::default(), None, Some(lease)),
-            LeaseAndExpiry::Expiry(expiry, lease) => (LinkState::default(), Some(expiry), lease),
-            LeaseAndExpiry::Link(link, expiry, lease) => (link, expiry, lease),
+            LeaseAndExpiry::Lease(lease) => (Vec::new(), LinkState::default(), None, Some(lease)),
+            LeaseAndExpiry::Expiry(expiry, lease) => (Vec::new(), LinkState::default(), Some(expiry), lease),
+            LeaseAndExpiry::Link(link, expiry, lease) => (Vec::new(), link, expiry, lease),
+            LeaseAndExpiry::Prerequisites(prerequisites, link, expiry, lease) => (prerequisites, link, expiry, lease),
         };
         Ok(Self {
             log,
@@ -222,6 +236,7 @@ impl<'de> Deserialize<'de> for Record {
             lease,
             expiry,
             link,
+            prerequisites,
             roster_version,
             key_version,
             request_id,
@@ -268,6 +283,22 @@ impl Record {
     /// Returns the intent if this record is a parent intent.
     pub fn get_parent_intent(&self) -> Option<&Intent> {
         self.get_intent().filter(|intent| intent.parent.is_some())
+    }
+
+    /// Returns the slot of another log that is decided before the successor of this intent or guard.
+    pub fn get_primary_position(&self) -> Option<(FileKey, Slot)> {
+        match self.kind {
+            RecordKind::Guard(primary, primary_slot) => Some((primary, primary_slot)),
+            _ => self.get_intent().map(|intent| (intent.primary, intent.primary_slot)),
+        }
+    }
+
+    /// Returns whether this is the intent or the guard that `primary` expects in this slot.
+    pub fn is_prerequisite_of(&self, primary: &Record) -> bool {
+        self.get_file_key().is_some_and(|file_key| primary.prerequisites.contains(&(file_key, self.slot)))
+            && self.get_primary_position() == primary.get_file_key().zip(Some(primary.slot))
+            && self.writer == primary.writer
+            && self.get_intent().is_none_or(|intent| intent.is_committed_by(primary))
     }
 
     /// Returns the entries that first appear in this record, oldest first. Their contents need receipts.

@@ -151,6 +151,7 @@ pub fn create_genesis(
         lease: None,
         expiry: None,
         link: Default::default(),
+        prerequisites: Vec::new(),
         roster_version: 1,
         key_version: 1,
         request_id: RequestId(drive_id.0),

@@ -130,6 +130,7 @@ impl Transport for Observer {
         } else if method == FAST_ACCEPT {
             let FastAccept { prepare, proposal, .. } = decode_message::<Envelope<FastAccept>>(&payload).body;
             self.checker.lock_model().add_prepare(prepare.read.log, prepare.ballot);
+            self.checker.lock_model().add_fast_proposal(&proposal.record);
             self.checker.check(|model| model.check_fast_key(&proposal.record));
         } else if method == ACCEPT {
             let Accept { vote, .. } = decode_message::<Envelope<Accept>>(&payload).body;

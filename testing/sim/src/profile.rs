@@ -30,6 +30,8 @@ pub enum Operation {
     Delete,
     WriteUnderLease,
     SaveFileSet,
+    /// Changes the parts of a shapefile in overlapping calls.
+    UploadShapefile,
     MoveFile,
     ChangeTree,
     SaveInNewDirectories,
@@ -128,6 +130,7 @@ const MIXED: Profile = Profile {
         Delete,
         WriteUnderLease,
         SaveFileSet,
+        UploadShapefile,
         MoveFile,
         ChangeTree,
         SaveInNewDirectories,
@@ -191,7 +194,7 @@ const ROTATION: Profile = Profile {
     name: "rotation",
     server_counts: &[4, 5, 5, 6],
     min_pace_ms: 80.0,
-    operations: &[Append, Append, AppendInBatch, SaveFileSet],
+    operations: &[Append, Append, AppendInBatch, SaveFileSet, UploadShapefile],
     changes: &[DemoteMember],
     change_counts: &[2, 4],
     timed_faults: &[Pause, OneWayPartition, ClockSkew, SlowDisk],
@@ -212,7 +215,7 @@ const GATE: Profile = Profile {
 
 const CONTENTION: Profile = Profile {
     name: "contention",
-    operations: &[ChangeTree, ChangeTree, AppendInBatch, WriteUnderLease, SaveFileSet, MoveFile, List],
+    operations: &[ChangeTree, ChangeTree, AppendInBatch, WriteUnderLease, SaveFileSet, UploadShapefile, MoveFile, List],
     change_counts: &[0, 0, 1],
     timed_faults: &[Pause, Suspend, Freeze, ClockSkew],
     trigger_probabilities: &[0.0],

@@ -131,6 +131,7 @@ impl Membership {
             kind: RecordKind::Control(change.encode()),
             expiry: None,
             link: Default::default(),
+            prerequisites: Vec::new(),
             roster_version: roster.version,
             key_version: roster.key_version,
             request_id,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use futures::Stream;
 use meshdrive_core::certificate::{CertifiedRecord, SignedVote};
 use meshdrive_core::ids::Ballot;
-use meshdrive_core::record::{RecordKind, SignedRecord};
+use meshdrive_core::record::{Intent, RecordKind, SignedRecord};
 use tokio::sync::broadcast::error::RecvError;
 use tokio::sync::broadcast::{self};
 
@@ -52,10 +52,13 @@ impl EventSender {
     }
 
     pub fn report_proposal(&self, record: &SignedRecord, ballot: Ballot, vote: Option<&SignedVote>) {
+        // A reader needs the intents too, and these may be proposed together with their primary.
+        let is_beside_primary =
+            |intent: &Intent| record.get_file_key().is_some_and(|key| key.directory == intent.primary.directory);
+        let is_awaited = matches!(record.kind, RecordKind::Write { .. } | RecordKind::ParentIntent(_))
+            || record.get_intent().is_some_and(is_beside_primary);
         // The records of a batch reach the sites in one announcement.
-        if matches!(record.kind, RecordKind::Write { .. } | RecordKind::ParentIntent(_))
-            && !record.signature.has_proof()
-        {
+        if is_awaited && !record.signature.has_proof() {
             let write = ProposedWrite { record: record.clone(), ballot, vote: vote.cloned() };
             _ = self.0.send(CommitEvent::Proposed(Arc::new(write)));
         }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use meshdrive_core::certificate::CertifiedRecord;
 use meshdrive_core::entry::Entry;
-use meshdrive_core::ids::{KeyVersion, LeaseEpoch, PeerId, RequestId, Signature};
+use meshdrive_core::ids::{FileKey, KeyVersion, LeaseEpoch, PeerId, RequestId, Signature, Slot};
 use meshdrive_core::link::LinkChange;
 use meshdrive_core::record::{Expiry, Intent, LogId, SignedRecord};
 use meshdrive_core::roster::Roster;
@@ -100,6 +100,8 @@ pub enum Draft {
         /// The holders' signatures.
         receipts: Vec<Signature>,
     },
+    /// Keeps the version and the lease until this slot of another log is decided.
+    Guard(FileKey, Slot),
     /// Starts an explicit lease.
     Acquire {
         /// Lifetime after the acquisition and after each renewal.

@@ -35,6 +35,7 @@ pub fn create_record(log: LogId, slot: Slot) -> Record {
         lease: None,
         expiry: None,
         link: Default::default(),
+        prerequisites: Vec::new(),
         roster_version: 1,
         key_version: 1,
         request_id: RequestId([slot as u8; 16]),

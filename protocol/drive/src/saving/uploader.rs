@@ -9,7 +9,8 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures::future::OptionFuture;
+use futures::FutureExt;
+use futures::future::{BoxFuture, OptionFuture};
 use meshdrive_blocks::transfer::{BlockService, Upload, UploadOptions};
 use meshdrive_core::chunk_store::ChunkStore;
 use meshdrive_core::content::{Content, TreeRoot};
@@ -193,6 +194,28 @@ impl ContentCopier for Uploader {
         timeout: Duration,
     ) -> DriveResult<PreparedContent> {
         self.replicate_content(source, destination, key_version, None, timeout).await
+    }
+
+    async fn repeat_content(
+        &self,
+        source: &FileVersion,
+        voters: &[PeerId],
+        timeout: Duration,
+    ) -> Option<(PreparedContent, BoxFuture<'static, Option<Content>>)> {
+        let (file_key, base) = (source.file_key, source.entry.content.clone()?);
+        let tree = OpenContent::open(&self.block_service, source, Priority::Interactive, timeout)?.tree;
+        let upload = self.block_service.begin_upload(UploadOptions {
+            file_key,
+            voters: voters.to_vec(),
+            author: None,
+            path_hashes: Vec::new(),
+            base: Some(base.clone()),
+            length: Some(0),
+            timeout,
+        });
+        let (content, content_key) = (Some(upload.send_delta(&tree, &base).await?), Some(tree.key.clone()));
+        let prepared = PreparedContent { size: tree.size, content, content_key, ..PreparedContent::default() };
+        Some((prepared, async move { collect_receipts(&upload, Some(tree), Some(&base)).await.ok()?.content }.boxed()))
     }
 
     async fn confirm_content(&self, version: &FileVersion, timeout: Duration) -> DriveResult<PreparedContent> {

@@ -62,6 +62,17 @@ pub trait ContentCopier: Send + Sync {
         timeout: Duration,
     ) -> DriveResult<PreparedContent>;
 
+    /// Returns the content of `source` for the next version of its own log, as an empty delta at `voters`, and the
+    /// collection of its receipts. Returns `None` unless `source` has enough live holders. The key must be the same.
+    async fn repeat_content(
+        &self,
+        _source: &FileVersion,
+        _voters: &[PeerId],
+        _timeout: Duration,
+    ) -> Option<(PreparedContent, BoxFuture<'static, Option<Content>>)> {
+        None
+    }
+
     /// Returns the content of the decided `version` with new receipts from servers besides its author.
     async fn confirm_content(&self, version: &FileVersion, timeout: Duration) -> DriveResult<PreparedContent> {
         self.copy_content(version, version.file_key, version.entry.manifest.key_version, timeout).await

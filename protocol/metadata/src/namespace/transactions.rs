@@ -5,22 +5,28 @@
 //!
 //! The first attempt builds on this peer's own heads, so with fast commits it takes two round trips. Each commit checks
 //! that its log still has that head. Only later attempts, which read the logs at a quorum, may refuse the write.
+//!
+//! The logs of one directory have the same acceptors. There the primary leaves together with the intents, which it names
+//! as its *prerequisites*, and the transaction takes one round trip.
 
 use std::borrow::Cow;
+use std::ops::ControlFlow;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use futures::FutureExt;
-use futures::future::{BoxFuture, Shared, join, join_all, try_join_all};
-use meshdrive_consensus::paxos::{CommitError, CommitRequest, Committed, Draft, QueueWait, Step};
+use futures::channel::oneshot;
+use futures::future::{BoxFuture, Shared, join, join_all, ready, try_join, try_join_all};
+use futures::{FutureExt, TryFutureExt};
+use meshdrive_consensus::paxos::{Commit, CommitRequest, Committed, Draft, QueueWait, Step};
 use meshdrive_core::content::Content;
 use meshdrive_core::entry::{Entry, Transaction};
-use meshdrive_core::ids::{FileKey, RequestId, Signature, TransactionId};
+use meshdrive_core::ids::{FileKey, RequestId, Signature, Slot, TransactionId};
 use meshdrive_core::interface::{DriveError, DriveResult, VersionInfo};
-use meshdrive_core::record::{Intent, LogId};
+use meshdrive_core::record::{Intent, LogId, MAX_PREREQUISITES};
 
 use crate::namespace::pacing::MAX_UNPACED_COUNT;
 use crate::namespace::quotas::compute_growth;
+use crate::namespace::shapefiles::Repetition;
 use crate::namespace::versions::{LogState, NewVersion};
 use crate::namespace::volumes::check_transaction_volume;
 use crate::namespace::writes::{Probe, WriteOrigin};
@@ -50,7 +56,7 @@ pub(crate) trait TransactionPlan: Send {
 
     /// Returns the content of the version at `index` with the holders that have given receipts, if it names voters.
     fn wait_for_receipts(&self, _index: usize) -> BoxFuture<'static, Option<Content>> {
-        std::future::ready(None).boxed()
+        ready(None).boxed()
     }
 
     /// Runs when every intent is decided, and returns whether the attempt may commit.
@@ -60,6 +66,7 @@ pub(crate) trait TransactionPlan: Send {
 }
 
 /// Why one attempt did not commit.
+#[derive(Clone)]
 enum AttemptError {
     /// A log or the drive key changed after the attempt read it.
     Aborted,
@@ -72,12 +79,27 @@ impl From<DriveError> for AttemptError {
     }
 }
 
+impl AttemptError {
+    /// Converts the error of an intent whose `primary` is never proposed. Whatever its outcome, it has no effect.
+    fn without_primary(self, primary: &PendingWrite<'_>) -> Self {
+        let Self::Failed(DriveError::OutcomeUnknown) = self else { return self };
+        let detail = format!("no quorum answered for a part of the write of {:?}", primary.get_path().as_str());
+        DriveError::Unavailable(detail).into()
+    }
+}
+
+/// Takes the log and the slot in which an intent or a guard is proposed.
+type PositionSender = oneshot::Sender<(FileKey, Slot)>;
+/// The commits of all intents and guards of one attempt.
+type SharedIntents<'a> = Shared<BoxFuture<'a, Result<Vec<Committed>, AttemptError>>>;
+
 /// One log's share of one attempt.
 struct Part<'a> {
     write: &'a PendingWrite<'a>,
     base: &'a LogState,
-    new_version: NewVersion,
-    transaction: Transaction,
+    /// `None` for a guard.
+    new_version: Option<NewVersion>,
+    transaction: Option<Transaction>,
     /// The result of [`TransactionPlan::wait_for_receipts`].
     receipts: Shared<BoxFuture<'static, Option<Content>>>,
 }
@@ -167,7 +189,7 @@ impl Namespace {
         Ok(states)
     }
 
-    /// Commits the successors of `states`: first the intents, and then the primary.
+    /// Commits the successors of `states`.
     async fn commit_parts(
         &self,
         writes: &[PendingWrite<'_>],
@@ -179,37 +201,103 @@ impl Namespace {
         if states.iter().any(|state| state.key_version != states[0].key_version) {
             return Err(AttemptError::Aborted);
         }
-        let (new_versions, path_check) = join(plan.build_versions(states), self.check_paths(writes, &states[0])).await;
-        let new_versions = path_check.and(new_versions)?;
-        writes[0].reserve_quota(compute_growth(states, &new_versions)).await?;
+        let (changes, path_check) =
+            join(build_changes(writes, states, plan), self.check_paths(writes, &states[0])).await;
+        let changes = path_check.and(changes)?;
         let closing = self.close_primary(&writes[0], &states[0]).await?;
         let mut states = Cow::Borrowed(states);
         if let Some(closing) = &closing {
             states.to_mut()[0].head_slot = closing.record.slot;
         }
         let states = &*states;
-        let id = TransactionId(self.environment.generate_bytes());
-        let (mut parts, saved_ns) = (Vec::new(), Some(self.environment.runtime.get_wall_time_ns()));
-        for ((write, base), new_version) in writes.iter().zip(states).zip(new_versions) {
-            let others = states.iter().filter(|other| other.file_key != base.file_key && !other.file_key.is_internal());
-            let link_count = if parts.is_empty() || states.len() <= MAX_FULLY_LINKED_PARTS { states.len() } else { 1 };
+        let (id, saved_ns) =
+            (TransactionId(self.environment.generate_bytes()), self.environment.runtime.get_wall_time_ns());
+        let changed_states = Vec::from_iter(states.iter().zip(&changes).filter(|(_, it)| it.is_some()).map(|it| it.0));
+        // A write with nothing but guards is no part of a move or a file set.
+        let has_parts = changed_states.len() > 1 || states.len() == 1;
+        let mut parts = Vec::new();
+        for ((write, base), change) in writes.iter().zip(states).zip(changes) {
+            let others = changed_states.iter().filter(|it| it.file_key != base.file_key && !it.file_key.is_internal());
+            let link_count =
+                if parts.is_empty() || changed_states.len() <= MAX_FULLY_LINKED_PARTS { states.len() } else { 1 };
             let other_parts = others.take(link_count).map(|other| (other.file_key, other.get_version() + 1)).collect();
+            let (new_version, receipts) = change.unzip();
             parts.push(Part {
                 write,
                 base,
-                new_version: NewVersion { saved_ns, ..new_version },
-                transaction: Transaction { id, other_parts },
-                receipts: plan.wait_for_receipts(parts.len()).shared(),
+                new_version: new_version.map(|new_version| NewVersion { saved_ns: Some(saved_ns), ..new_version }),
+                transaction: has_parts.then_some(Transaction { id, other_parts }),
+                receipts: receipts.unwrap_or_else(|| ready(None).boxed()).shared(),
             });
         }
+        let (committed, intents) = self.commit_records(&mut parts, closing, plan).await?;
+        let secondaries = &parts[1..];
+        writes[0].path_status.claims.record_decision();
+        // The servers settle a large transaction. Its no-ops would take this peer's uplink from the reply's confirmations.
+        for (part, intent) in secondaries.iter().zip(&intents).filter(|_| intents.len() <= MAX_UNPACED_COUNT) {
+            if part.new_version.is_some() {
+                self.settle_intent(part.base.file_key, intent.record.slot, &part.write.options);
+            }
+        }
+        let mut versions = Vec::new();
+        let commits = parts.iter().zip([&committed].into_iter().chain(&intents));
+        for (part, Committed { record, .. }) in commits.filter(|(part, _)| part.new_version.is_some()) {
+            // An earlier call may have committed the primary.
+            let is_part = |entry: &&Entry| entry.transaction == part.transaction;
+            let Some(entry) = record.list_new_entries().into_iter().find(is_part) else { break };
+            versions
+                .push(self.open_version(part.base.file_key, entry.clone())?.with_receipts(part.receipts.clone().await));
+        }
+        Ok((committed, versions))
+    }
+
+    /// Commits the intents and guards of `parts`, and its primary. `closing` is the closing record in the primary's log.
+    async fn commit_records(
+        &self,
+        parts: &mut [Part<'_>],
+        closing: Option<Committed>,
+        plan: &mut dyn TransactionPlan,
+    ) -> Result<(Committed, Vec<Committed>), AttemptError> {
+        let directory = parts[0].base.file_key.directory;
+        let is_sibling = |part: &Part<'_>| {
+            part.base.file_key.directory == directory
+                && part.base.current.as_ref().is_none_or(|current| current.get_directory_id().is_none())
+        };
+        let has_prerequisites =
+            !plan.needs_quorum_states() && parts.len() <= MAX_PREREQUISITES + 1 && parts.iter().all(is_sibling);
         let (primary, secondaries) = parts.split_first_mut().expect("a transaction has a primary");
-        let intents = self.commit_intents(secondaries, &states[0]);
-        let (intents, completion) = join(intents, plan.complete_primary(&states[0], &mut primary.new_version)).await;
-        let intents = intents?;
-        completion?;
-        let closings = Vec::from_iter(closing.iter().chain(intents.iter().filter(|intent| intent.record.is_closing())));
-        let (is_confirmed, fence) =
-            join(plan.confirm_attempt(), self.fence_links(&closings, writes[0].options.timeout)).await;
+        let (senders, positions): (Vec<_>, Vec<_>) = secondaries.iter().map(|_| oneshot::channel()).unzip();
+        let intents = self.commit_intents(secondaries, senders, primary.base).boxed().shared();
+        let commit_primary = async {
+            let new_version = primary.new_version.as_mut().expect("a primary has a version");
+            plan.complete_primary(primary.base, new_version).await?;
+            // Each of those commits has the lock of its log now, so the primary can wait for them while it has its own.
+            let positions = try_join_all(positions).await.ok().filter(|_| has_prerequisites);
+            if positions.is_none() {
+                let intents = intents.clone().await.map_err(|error| error.without_primary(primary.write))?;
+                let closings = closing.iter().chain(intents.iter().filter(|intent| intent.record.is_closing()));
+                self.confirm_attempt(&Vec::from_iter(closings), primary.write.options.timeout, plan).await?;
+            }
+            primary.commit_primary(positions.unwrap_or_default(), &intents).await
+        };
+        let (intents, committed) = join(intents.clone(), Box::pin(commit_primary)).await;
+        match (committed?, intents) {
+            (committed, Ok(intents)) => Ok((committed, intents)),
+            // An intent lacks its replicas.
+            (_, Err(AttemptError::Failed(DriveError::OutcomeUnknown))) => Err(DriveError::OutcomeUnknown.into()),
+            // An earlier call has committed the primary.
+            (committed, Err(_)) => Ok((committed, Vec::new())),
+        }
+    }
+
+    /// Fences the links that `closings` end, and fails unless `plan` confirms the attempt.
+    async fn confirm_attempt(
+        &self,
+        closings: &[&Committed],
+        timeout: Duration,
+        plan: &mut dyn TransactionPlan,
+    ) -> Result<(), AttemptError> {
+        let (is_confirmed, fence) = join(plan.confirm_attempt(), self.fence_links(closings, timeout)).await;
         if let Err(error) = fence {
             // Otherwise the writes below the directories would confirm their paths until a grant opens them.
             closings
@@ -218,24 +306,7 @@ impl Namespace {
                 .for_each(|(log, slot)| self.reopen_link(log, slot));
             return Err(error.into());
         }
-        if !is_confirmed? {
-            return Err(AttemptError::Aborted);
-        }
-        let committed = primary.commit_primary().await?;
-        writes[0].path_status.claims.record_decision();
-        // The servers settle a large transaction. Its no-ops would take this peer's uplink from the reply's confirmations.
-        for (part, intent) in secondaries.iter().zip(&intents).filter(|_| intents.len() <= MAX_UNPACED_COUNT) {
-            self.settle_intent(part.base.file_key, intent.record.slot, &part.write.options);
-        }
-        let mut versions = Vec::new();
-        for (part, Committed { record, .. }) in parts.iter().zip([&committed].into_iter().chain(&intents)) {
-            // An earlier call may have committed the primary.
-            let is_part = |entry: &&Entry| entry.transaction.as_ref() == Some(&part.transaction);
-            let Some(entry) = record.list_new_entries().into_iter().find(is_part) else { break };
-            versions
-                .push(self.open_version(part.base.file_key, entry.clone())?.with_receipts(part.receipts.clone().await));
-        }
-        Ok((committed, versions))
+        is_confirmed?.then_some(()).ok_or(AttemptError::Aborted)
     }
 
     /// Checks the paths of an attempt whose primary has `state`, unless the acceptors of each part will attest its own.
@@ -266,11 +337,19 @@ impl Namespace {
     }
 
     /// Commits the intents of `parts`. Those of a large transaction follow its content, which they would overtake.
-    async fn commit_intents(&self, parts: &[Part<'_>], primary: &LogState) -> Result<Vec<Committed>, AttemptError> {
+    async fn commit_intents(
+        &self,
+        parts: &[Part<'_>],
+        senders: Vec<PositionSender>,
+        primary: &LogState,
+    ) -> Result<Vec<Committed>, AttemptError> {
         if parts.len() > MAX_UNPACED_COUNT {
             join_all(parts.iter().map(|part| part.receipts.clone())).await;
         }
-        self.run_paced(Vec::from_iter(parts.iter().map(|part| part.commit_intent(primary)))).await
+        self.run_paced(Vec::from_iter(
+            parts.iter().zip(senders).map(|(part, sender)| part.commit_intent(primary, sender)),
+        ))
+        .await
     }
 
     async fn acknowledge_transaction(
@@ -286,9 +365,10 @@ impl Namespace {
             .partition(|write| write.origin == WriteOrigin::Repetition);
         let write_count = path_writes.len();
         let transaction = match &primary.entry.transaction {
-            // An earlier call has found no `.shp` to repeat.
+            // There was no `.shp` to repeat.
             None if write_count == 1 && !repetitions.is_empty() => {
-                return Ok(vec![writes[0].acknowledge_version(&primary).await?]);
+                let version = own_versions.first().unwrap_or(&primary);
+                return Ok(vec![writes[0].acknowledge_version(version).await?]);
             }
             transaction => transaction.as_ref().ok_or_else(|| writes[0].build_key_reuse_error())?,
         };
@@ -333,52 +413,113 @@ impl Namespace {
     }
 }
 
+/// Returns the change of each log, or `None` for a `.shp` that is only guarded. It reserves their quota.
+async fn build_changes(
+    writes: &[PendingWrite<'_>],
+    states: &[LogState],
+    plan: &mut dyn TransactionPlan,
+) -> DriveResult<Vec<Option<Repetition>>> {
+    let own_count = writes.iter().take_while(|write| write.origin != WriteOrigin::Repetition).count();
+    let repetitions = writes.iter().zip(states).skip(own_count).map(|(write, state)| write.build_repetition(state));
+    let (versions, repetitions) = join(plan.build_versions(&states[..own_count]), try_join_all(repetitions)).await;
+    let (versions, repetitions) = (versions?, repetitions?);
+    writes[0].reserve_quota(compute_growth(&states[..own_count], &versions)).await?;
+    let changes =
+        versions.into_iter().enumerate().map(|(index, version)| Some((version, plan.wait_for_receipts(index))));
+    Ok(changes.chain(repetitions).collect())
+}
+
 impl Part<'_> {
-    async fn commit_intent(&self, primary: &LogState) -> Result<Committed, AttemptError> {
-        let request_id = RequestId(self.write.namespace.environment.generate_bytes());
+    /// Commits the intent or the guard of this part. `sender` gets the slot of its first proposal, if that is fast.
+    async fn commit_intent(&self, primary: &LogState, sender: PositionSender) -> Result<Committed, AttemptError> {
+        let (namespace, mut sender) = (self.write.namespace, Some(sender));
+        let request_id = RequestId(namespace.environment.generate_bytes());
         let (primary, primary_slot) = (primary.file_key, primary.head_slot + 1);
-        let build_draft = |entry, receipts| Draft::Intent {
-            intent: Box::new(Intent { primary, primary_slot, entry, parent: None }),
-            receipts,
-        };
-        match self.commit_entry(request_id, build_draft).await {
-            // Without the primary record, which is never proposed now, the intent has no effect.
-            Err(AttemptError::Failed(DriveError::OutcomeUnknown)) => {
-                let detail = format!("no quorum answered for {:?}", self.write.location.path.as_str());
-                Err(DriveError::Unavailable(detail).into())
-            }
-            result => result,
+        let mut commit = self.begin_commit(request_id).await?;
+        loop {
+            let state = match self.prepare_commit(&mut commit).await? {
+                ControlFlow::Continue(state) => state,
+                ControlFlow::Break(committed) => return Ok(committed),
+            };
+            let draft = state.and_then(|state| {
+                let entry = self.seal_entry(&state, request_id)?;
+                let fast_sender = sender.take().filter(|_| state.fast_voters.is_some());
+                fast_sender.map(|sender| sender.send((state.file_key, state.head_slot + 1)));
+                Ok(entry.map_or(Draft::Guard(primary, primary_slot), |(entry, receipts)| Draft::Intent {
+                    intent: Box::new(Intent { primary, primary_slot, entry, parent: None }),
+                    receipts,
+                }))
+            });
+            self.propose_draft(&mut commit, draft).await?;
         }
     }
 
-    async fn commit_primary(&self) -> Result<Committed, AttemptError> {
-        self.commit_entry(self.write.request_id, |entry, receipts| self.write.build_entry_draft(entry, receipts)).await
+    /// Commits the primary record. Only its first fast proposal, which has `prerequisites`, may precede `intents`.
+    async fn commit_primary(
+        &self,
+        mut prerequisites: Vec<(FileKey, Slot)>,
+        intents: &SharedIntents<'_>,
+    ) -> Result<Committed, AttemptError> {
+        let (request_id, mut has_proposed) = (self.write.request_id, false);
+        let convert_error = |error: AttemptError, has_proposed| match has_proposed {
+            true => error,
+            false => error.without_primary(self.write),
+        };
+        let mut commit = self.begin_commit(request_id).await?;
+        loop {
+            let state = match self.prepare_commit(&mut commit).await? {
+                ControlFlow::Continue(state) => state,
+                ControlFlow::Break(committed) => return Ok(committed),
+            };
+            if intents.peek().is_some() || !state.as_ref().is_ok_and(|state| state.fast_voters.is_some()) {
+                prerequisites.clear();
+            }
+            if prerequisites.is_empty() {
+                intents.clone().await.map_err(|error| convert_error(error, has_proposed))?;
+            }
+            commit.set_prerequisites(std::mem::take(&mut prerequisites));
+            let entry = state.and_then(|state| self.seal_entry(&state, request_id));
+            let draft = entry.map(|entry| {
+                let (entry, receipts) = entry.expect("a primary has a version");
+                self.write.build_entry_draft(entry, receipts)
+            });
+            has_proposed |= draft.is_ok();
+            // After the refusal of a prerequisite, the record that has left can never be decided.
+            try_join(
+                self.propose_draft(&mut commit, draft),
+                intents.clone().map_err(|it| convert_error(it, has_proposed)),
+            )
+            .await?;
+        }
     }
 
-    /// Commits the draft that `build_draft` makes of this part's entry and receipts.
-    async fn commit_entry(
+    async fn begin_commit(&self, request_id: RequestId) -> DriveResult<Commit<'_>> {
+        let (namespace, request) = (self.write.namespace, CommitRequest { request_id, ..self.write.build_request() });
+        let commit = namespace.consensus.proposer.begin_commit(request, QueueWait::WhileProgressing).await;
+        self.write.attach_claims(commit.map_err(|error| namespace.convert_consensus_error(error))?)
+    }
+
+    /// Returns the result of `commit`, or else the state on which its next draft builds.
+    async fn prepare_commit(
         &self,
-        request_id: RequestId,
-        build_draft: impl Fn(Entry, Vec<Signature>) -> Draft + Sync,
-    ) -> Result<Committed, AttemptError> {
-        let namespace = self.write.namespace;
-        let request = CommitRequest { request_id, ..self.write.build_request() };
-        let commit = async {
-            let commit = namespace.consensus.proposer.begin_commit(request, QueueWait::WhileProgressing).await?;
-            let mut commit = self.write.attach_claims(commit).map_err(|error| CommitError::Refused(error.into()))?;
-            loop {
-                let context = match commit.prepare().await? {
-                    Step::Build(context) => context,
-                    Step::Committed(committed) => return Ok(committed),
-                };
-                let path_check = self.write.check_proposal(&commit, context.fast_voters.is_some()).await;
-                let state = self.write.load_state(path_check, &context).await;
-                let entry = state.map_err(AttemptError::from).and_then(|state| self.seal_entry(&state, request_id));
-                let draft = entry.map(|entry| build_draft(entry, self.new_version.content.receipts.clone()));
-                commit.propose_during(draft, self.receipts.clone().map(|content| content.is_some())).await?;
-            }
-        };
-        commit.await.map_err(|error| namespace.convert_commit_error(error))
+        commit: &mut Commit<'_>,
+    ) -> DriveResult<ControlFlow<Committed, Result<LogState, AttemptError>>> {
+        let context =
+            match commit.prepare().await.map_err(|error| self.write.namespace.convert_consensus_error(error))? {
+                Step::Build(context) => context,
+                Step::Committed(committed) => return Ok(ControlFlow::Break(committed)),
+            };
+        let path_check = self.write.check_proposal(commit, context.fast_voters.is_some()).await;
+        Ok(ControlFlow::Continue(self.write.load_state(path_check, &context).await.map_err(AttemptError::from)))
+    }
+
+    async fn propose_draft(
+        &self,
+        commit: &mut Commit<'_>,
+        draft: Result<Draft, AttemptError>,
+    ) -> Result<(), AttemptError> {
+        let result = commit.propose_during(draft, self.receipts.clone().map(|content| content.is_some())).await;
+        result.map_err(|error| self.write.namespace.convert_commit_error(error))
     }
 
     /// Returns whether `state` is the base and one record without a version, such as the no-op with which a server settles
@@ -389,10 +530,15 @@ impl Part<'_> {
         let get_etag = |state: &LogState| state.current.as_ref().map(FileVersion::get_etag);
         self.base.head_slot + 1 == state.head_slot
             && (get_etag(state), state.history_epoch) == (get_etag(self.base), self.base.history_epoch)
-            && (self.new_version.content.receipts.is_empty() || !self.write.is_unconditional())
+            && (self.new_version.iter().all(|it| it.content.receipts.is_empty()) || !self.write.is_unconditional())
     }
 
-    fn seal_entry(&self, state: &LogState, request_id: RequestId) -> Result<Entry, AttemptError> {
+    /// Returns the entry of this part and its receipts, or `None` for a guard.
+    fn seal_entry(
+        &self,
+        state: &LogState,
+        request_id: RequestId,
+    ) -> Result<Option<(Entry, Vec<Signature>)>, AttemptError> {
         let is_intent = request_id != self.write.request_id;
         // Content that names voters has been sent to those only.
         let has_other_voters =
@@ -406,12 +552,13 @@ impl Part<'_> {
         if !has_same_base || state.key_version != self.base.key_version || has_other_voters {
             return Err(AttemptError::Aborted);
         }
-        let entry = self
-            .write
-            .namespace
-            .seal_version(state, &self.new_version, request_id, self.write.get_fingerprint())?
-            .entry;
-        let entry = Entry { ancestry: self.write.build_ancestry(), ..entry };
-        Ok(entry.into_part(self.transaction.clone(), state.current.as_ref().map(|base| &base.entry)))
+        let Some(new_version) = &self.new_version else { return Ok(None) };
+        let entry =
+            self.write.namespace.seal_version(state, new_version, request_id, self.write.get_fingerprint())?.entry;
+        let mut entry = Entry { ancestry: self.write.build_ancestry(), ..entry };
+        if let Some(transaction) = self.transaction.clone() {
+            entry = entry.into_part(transaction, state.current.as_ref().map(|base| &base.entry));
+        }
+        Ok(Some((entry, new_version.content.receipts.clone())))
     }
 }

@@ -11,7 +11,7 @@ use meshdrive_core::record::{LogId, Record, SignedRecord};
 use super::{CheckResult, Model, ensure};
 
 /// The acceptor that sent a promise or a vote.
-#[derive(Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Responder {
     /// Its index among the acceptors of the ballot's generation.
     pub index: usize,
@@ -49,6 +49,8 @@ struct Decision {
 pub struct Log {
     rounds: BTreeMap<Ballot, Round>,
     decisions: BTreeMap<Slot, Decision>,
+    /// The intents and guards that were proposed at a fast ballot.
+    fast_prerequisites: Vec<SignedRecord>,
 }
 
 impl Responder {
@@ -230,7 +232,30 @@ impl Model {
         Ok(())
     }
 
+    pub fn add_fast_proposal(&mut self, record: &SignedRecord) {
+        if record.get_primary_position().is_some() {
+            self.logs.entry(record.log).or_default().fast_prerequisites.push(record.clone());
+        }
+    }
+
+    /// Counts the fast votes for the undecided prerequisites of `primary`. They are synced, but may not have been sent.
+    fn add_prerequisite_votes(&mut self, ballot: Ballot, primary: &SignedRecord, voter: &Responder) -> CheckResult {
+        for &(file_key, slot) in &primary.prerequisites {
+            let log = self.logs.get(&LogId::File(file_key)).filter(|log| !log.decisions.contains_key(&slot));
+            let mut records = log.into_iter().flat_map(|log| &log.fast_prerequisites).rev();
+            if let Some(record) =
+                records.find(|record| record.slot == slot && record.is_prerequisite_of(primary)).cloned()
+            {
+                self.add_vote(ballot, &record, voter.clone())?;
+            }
+        }
+        Ok(())
+    }
+
     pub fn add_vote(&mut self, ballot: Ballot, record: &SignedRecord, voter: Responder) -> CheckResult {
+        if ballot.is_fast() {
+            self.add_prerequisite_votes(ballot, record, &voter)?;
+        }
         let Record { log: log_id, slot, .. } = **record;
         tracing::debug!(?log_id, slot, ?ballot, ?voter);
         let log = self.logs.entry(log_id).or_default();

@@ -33,6 +33,7 @@ impl Model {
         let Some(entry) = entry.filter(|entry| entry.kind == EntryKind::File) else { return Vec::new() };
         let compute_base = |(file_key, version)| self.compute_bytes(namespace, file_key, version - 1);
         match self.find_effect(entry) {
+            _ if self.is_repetition(file_key, version) => compute_base((file_key, version)),
             Effect::Keep => compute_base(iterate_other_parts(entry).next().unwrap_or((file_key, version))),
             Effect::Append(body) => {
                 let mut bytes = compute_base((file_key, version));

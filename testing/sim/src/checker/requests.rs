@@ -25,6 +25,8 @@ pub struct Preconditions {
     /// The base of a move's source, or those of a file set's other files.
     pub other_bases: Vec<(FileKey, Version)>,
     pub is_move: bool,
+    /// Whether the write must repeat or guard a `.shp`.
+    pub has_main_part: bool,
 }
 
 struct Request {
@@ -100,11 +102,16 @@ impl Model {
             let has_part = |&(other_key, base): &(FileKey, Version)| {
                 iterate_other_parts(entry).any(|part| part == (other_key, base + 1))
             };
-            preconditions.base.is_none_or(|base| base == actual_base)
+            let is_base = |(base_key, base)| {
+                base_key == file_key && base < version && (base + 1..version).all(|it| self.is_repetition(file_key, it))
+            };
+            preconditions.base.is_none_or(is_base)
                 && !(preconditions.must_be_absent && exists)
                 && preconditions.other_bases.iter().all(has_part)
         };
         ensure!(has_base, LinearHistory, "{request_id:?} with {preconditions:?} becomes version {version}");
+        let is_ordered = !preconditions.has_main_part || entry.transaction.is_some() || self.is_guarded(file_key);
+        ensure!(is_ordered, LeasesFence, "{request_id:?} changes a part without a record in the log of its `.shp`");
         let has_lease = preconditions.lease_epoch.is_none_or(|epoch| epoch == lease_epoch);
         ensure!(has_lease, LeasesFence, "{request_id:?} with {preconditions:?} is decided in epoch {lease_epoch}");
         Ok(())

@@ -62,6 +62,19 @@ impl Model {
         self.get_entries(file_key).get(version.checked_sub(1)? as usize)
     }
 
+    /// Returns whether `version` of `file_key` repeats a `.shp`, so that the etag before it is still a valid base.
+    pub(super) fn is_repetition(&self, file_key: FileKey, version: Version) -> bool {
+        let entries = self.get_entry(file_key, version).zip(self.get_entry(file_key, version.saturating_sub(1)));
+        entries.is_some_and(|(entry, base)| entry.manifest.salt[..8] == base.manifest.salt[..8])
+    }
+
+    /// Returns whether a head is a guard of the slot of `file_key` that is being decided.
+    pub(super) fn is_guarded(&self, file_key: FileKey) -> bool {
+        let head = self.logs.get(&LogId::File(file_key)).and_then(|log| log.get_head());
+        let guard = RecordKind::Guard(file_key, head.map_or(0, |head| head.slot) + 1);
+        self.logs.values().filter_map(|log| log.get_head()).any(|head| head.kind == guard)
+    }
+
     /// Returns the key of each path that has a decided record.
     pub fn list_file_keys(&self) -> Vec<FileKey> {
         self.files.keys().copied().filter(|file_key| !file_key.is_internal()).collect()
@@ -96,6 +109,7 @@ impl Model {
             let is_settled = self.find_outcome(intent, record).is_some();
             ensure!(is_settled, TransactionsAreAtomic, "slot {slot} of {log:?} follows an intent of unknown outcome");
         }
+        self.check_prerequisites(record, previous.as_deref())?;
         if let RecordKind::Write { batched } = &record.kind {
             batched.iter().chain(&record.entry).try_for_each(|entry| self.add_entry(file_key, entry))?;
             self.commit_intents(file_key, record)?;
@@ -110,6 +124,23 @@ impl Model {
         self.commit_parent_intents(record)?;
         // An intent's request counts when its entry takes effect.
         if record.get_intent().is_some() { Ok(()) } else { self.add_request_id(file_key, record.request_id) }
+    }
+
+    /// Checks that the prerequisites of `record` are heads, and that the slot is decided which a guard before it names.
+    fn check_prerequisites(&mut self, record: &Record, previous: Option<&Record>) -> CheckResult {
+        let Record { log, slot, .. } = *record;
+        for &(file_key, _) in &record.prerequisites {
+            let head = self.logs.get(&LogId::File(file_key)).and_then(|log| log.get_head());
+            let is_decided = head.is_some_and(|head| head.is_prerequisite_of(record));
+            ensure!(is_decided, TransactionsAreAtomic, "slot {slot} of {log:?} lacks its prerequisite in {file_key:?}");
+            self.count_event("decided prerequisites");
+        }
+        if let Some(&RecordKind::Guard(primary, primary_slot)) = previous.map(|previous| &previous.kind) {
+            let has_ended = self.get_record(LogId::File(primary), primary_slot).is_some();
+            ensure!(has_ended, LeasesFence, "slot {slot} of {log:?} follows a guard whose primary slot is undecided");
+            self.count_event("records after a guard");
+        }
+        Ok(())
     }
 
     /// Returns `None` while a slot is undecided on which `intent` depends, and otherwise whether it is a parent intent

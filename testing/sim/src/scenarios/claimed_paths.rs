@@ -42,7 +42,7 @@ fn each_write_of_a_laptop_that_has_never_used_the_directory_takes_as_long_as_in_
         (|file, _| Write::Touch(file), 2),
         (|source, _| Write::Move { source, destination: Target::new("a/b/c/new") }, 2),
         (|source, destination| Write::Move { source, destination }, 2),
-        (|file, _| Write::FileSet(vec![file, Target::new("a/b/c/new")]), 2),
+        (|file, _| Write::FileSet(vec![file, Target::new("a/b/c/new")]), 1),
         (|file, other| Write::FileSet(vec![file, other]), 2),
     ];
     let counts = cases.map(|(plan_write, _)| {

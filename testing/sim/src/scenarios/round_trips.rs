@@ -76,7 +76,7 @@ fn save_below_missing_directories_is_visible_within_one_and_a_half_round_trips()
 }
 
 #[test]
-fn rename_and_file_set_take_two_round_trips_also_in_a_row() {
+fn rename_takes_two_round_trips_and_file_set_one_also_in_a_row() {
     let simulation = Simulation::new(1);
     let cluster = start_distant_cluster(&simulation);
     let read_target = |path| simulation.block_on(create_client(&cluster, LAPTOP).read_target(path));
@@ -85,7 +85,7 @@ fn rename_and_file_set_take_two_round_trips_also_in_a_row() {
         let rename = Write::Move { source: read_target("temporary"), destination: read_target("a") };
         assert_eq!(count_round_trips(&simulation, &cluster, [rename]), 2.0);
         let file_set = Write::FileSet(["a", "b", "c"].map(read_target).to_vec());
-        assert_eq!(count_round_trips(&simulation, &cluster, [file_set]), 2.0);
+        assert_eq!(count_round_trips(&simulation, &cluster, [file_set]), 1.0);
         simulation.run_for(pause);
     }
     assert_files_exist(&simulation, &cluster, &["a", "b", "c"]);

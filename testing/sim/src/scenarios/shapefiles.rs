@@ -1,8 +1,12 @@
 //! The log of a `.shp` orders and fences the changes of the other parts.
 
+use futures::future::join;
+use meshdrive_consensus::paxos::messages::FastAccept;
 use meshdrive_core::interface::{Drive, Etag, MoveTracing, PageRequest, ReadOptions};
+use meshdrive_core::record::SignedRecord;
 use meshdrive_drive::Services;
 
+use super::roster_lease::rotate_key;
 use super::*;
 use crate::random::Distributions;
 
@@ -177,37 +181,101 @@ fn lease_of_the_main_part_excludes_a_laptop_that_has_missed_its_last_records() -
 
 #[test]
 fn part_is_not_saved_alone_while_the_receipts_of_the_main_part_time_out() -> DriveResult<()> {
-    let simulation = Simulation::new(1);
-    let cluster = start_cluster(&simulation);
-    let drive = &cluster.get_services(LAPTOP).unwrap();
-    simulation.block_on(async {
-        save_file(drive, "job/a.shp", build_options(None)).await?;
-        let table = save_file(drive, "job/a.dbf", build_options(None)).await?;
+    for has_new_key in [false, true] {
+        let simulation = Simulation::new(1);
+        let cluster = start_cluster(&simulation);
+        let drive = &cluster.get_services(LAPTOP).unwrap();
+        simulation.block_on(save_file(drive, "job/a.shp", build_options(None)))?;
+        let table = simulation.block_on(save_file(drive, "job/a.dbf", build_options(None)))?;
+        if has_new_key {
+            rotate_key(&simulation, &cluster);
+        }
         deliver_only(&simulation, |message| message.method != Method::REQUEST_RECEIPT);
-        let result = drive.delete_file(&table.path, build_options(Some(table.etag))).await;
-        assert!(matches!(result, Err(DriveError::Unavailable(_))), "{result:?}");
-        Ok(())
-    })
+        let result = simulation.block_on(drive.delete_file(&table.path, build_options(Some(table.etag))));
+        // Under the same key, the receipts are collected beside the commit.
+        match has_new_key {
+            true => assert!(matches!(result, Err(DriveError::Unavailable(_))), "{result:?}"),
+            false => assert_eq!(result, Err(DriveError::OutcomeUnknown)),
+        }
+        simulation.clear_message_filter();
+        let version_counts =
+            ["job/a.shp", "job/a.dbf"].map(|path| simulation.block_on(list_history(drive, path)).len());
+        assert_eq!(version_counts, if has_new_key { [2, 1] } else { [3, 2] });
+    }
+    Ok(())
+}
+
+/// Returns the record of `message` if that is a fast proposal of [`LAPTOP`].
+fn decode_fast_record(message: &Message) -> Option<SignedRecord> {
+    let request = message.decode_request::<Envelope<FastAccept>>().filter(|_| message.source == LAPTOP);
+    request.map(|request| request.body.proposal.record.clone())
 }
 
 #[test]
-#[should_panic(expected = "the part is saved despite the lease")]
 fn lease_of_a_new_main_part_excludes_a_part_whose_commit_has_begun() {
+    for (directory, is_guard_delivered) in [("job", false), ("job", true), ("new", false), ("new", true)] {
+        let simulation = Simulation::new(1);
+        let cluster = start_cluster(&simulation);
+        let [holder, colleague] = [SERVER, LAPTOP].map(|peer| cluster.get_services(peer).unwrap());
+        simulation.block_on(save_file(&colleague, "job/notes", build_options(None))).unwrap();
+        simulation.run_for(DEFAULT_TIMEOUT);
+        deliver_only(&simulation, move |message| match decode_fast_record(message) {
+            Some(record) if matches!(record.kind, RecordKind::Guard(..)) => is_guard_delivered,
+            Some(record) => record.list_new_entries().iter().all(|entry| entry.content.is_none()),
+            None => message.source != LAPTOP || message.method != Method::PREPARE,
+        });
+        let acquire_lease = async {
+            simulation.sleep(ROUND_TRIP * 10).await;
+            let main = save_file(&holder, &format!("{directory}/a.shp"), build_options(None)).await.unwrap();
+            holder.acquire_lease(&main.path, DEFAULT_TIMEOUT * 6, WriteOptions::default()).await.unwrap();
+            simulation.clear_message_filter();
+        };
+        let path = format!("{directory}/a.prj");
+        let (result, ()) = simulation.block_on(join(save_file(&colleague, &path, build_options(None)), acquire_lease));
+        assert!(matches!(result, Err(DriveError::LeaseHeld(_))), "{directory}, {is_guard_delivered}: {result:?}");
+        assert_eq!(simulation.block_on(list_history(&holder, &path)), []);
+        assert_eq!(cluster.checker.take_results().0, None);
+    }
+}
+
+/// Crashes [`LAPTOP`] while it saves a `.dbf`, after its proposals have reached the acceptors that `is_delivered` selects.
+/// Then servers 2 to 4 decide the slot of the intent, and servers 0 to 2 that of the primary.
+fn recover_part_without_its_intent(is_delivered: fn(&SignedRecord, PeerId) -> bool) -> DriveResult<()> {
     let simulation = Simulation::new(1);
     let cluster = start_cluster(&simulation);
-    let [holder, colleague] = [SERVER, LAPTOP].map(|peer| cluster.get_services(peer).unwrap());
-    simulation.block_on(save_file(&colleague, "job/notes", build_options(None))).unwrap();
+    let [server, writer] = [PeerId(2), LAPTOP].map(|peer| cluster.get_services(peer).unwrap());
+    let main = simulation.block_on(save_file(&writer, "a.shp", build_options(None)))?;
+    let table = simulation.block_on(save_file(&writer, "a.dbf", build_options(None)))?;
     simulation.run_for(DEFAULT_TIMEOUT);
-    deliver_only(&simulation, |message| {
-        message.source != LAPTOP || ![Method::FAST_ACCEPT, Method::PREPARE].contains(&message.method)
+    let positions =
+        [&main, &table].map(|info| LogId::File(info.file_id.0)).map(|log| (log, server.heads.get_slot(log) + 1));
+    deliver_only(&simulation, move |message| match decode_fast_record(message) {
+        Some(record) => is_delivered(&record, message.destination),
+        None => message.method != Method::FAST_ACCEPT && message.method != Method::UPDATE_PROPOSAL,
     });
-    let acquire_lease = async {
-        simulation.sleep(ROUND_TRIP * 10).await;
-        let main = save_file(&holder, "job/a.shp", build_options(None)).await.unwrap();
-        holder.acquire_lease(&main.path, DEFAULT_TIMEOUT * 6, WriteOptions::default()).await.unwrap();
-        simulation.clear_message_filter();
-    };
-    let save_part = save_file(&colleague, "job/a.prj", build_options(None));
-    let (result, ()) = simulation.block_on(futures::future::join(save_part, acquire_lease));
-    assert!(result.is_err(), "the part is saved despite the lease");
+    let _save = cluster
+        .world
+        .spawn_on(LAPTOP, async move { save_file(&writer, "a.dbf", build_options(Some(table.etag))).await });
+    simulation.run_for(ROUND_TRIP);
+    cluster.stop_peer(LAPTOP, World::crash_peer);
+    for ((log, slot), quorum) in positions.into_iter().zip([2..5, 0..3]) {
+        deliver_only(&simulation, move |message| {
+            quorum.contains(&message.source.0) && quorum.contains(&message.destination.0)
+        });
+        simulation.block_on(server.consensus.proposer.fill_slot(log, slot, DEFAULT_TIMEOUT)).unwrap();
+    }
+    simulation.clear_message_filter();
+    assert_eq!(cluster.checker.take_results().0, None);
+    assert_eq!(["a.shp", "a.dbf"].map(|path| simulation.block_on(list_history(&server, path)).len()), [2, 1]);
+    Ok(())
+}
+
+#[test]
+fn two_fast_votes_do_not_force_a_primary_whose_intent_has_lost_its_slot() -> DriveResult<()> {
+    recover_part_without_its_intent(|_, acceptor| acceptor.0 < 2)
+}
+
+#[test]
+fn primary_gets_no_fast_vote_before_its_intent() -> DriveResult<()> {
+    recover_part_without_its_intent(|record, _| record.get_intent().is_none())
 }

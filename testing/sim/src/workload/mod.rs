@@ -4,6 +4,7 @@ mod administration;
 mod cutovers;
 mod paths;
 mod reads;
+mod shapefiles;
 mod writes;
 
 use std::sync::Arc;
@@ -96,6 +97,7 @@ impl Client {
             Operation::SaveFileSet => {
                 Write::FileSet(join_all(distinct_paths.iter().map(|path| self.read_target(path))).await)
             }
+            Operation::UploadShapefile => return self.upload_shapefile().await,
             Operation::MoveFile => self.plan_move(distinct_paths[0], distinct_paths[1]).await,
             Operation::WriteUnderLease => return self.write_under_lease(path).await,
             Operation::ChangeTree => return self.change_tree().await,

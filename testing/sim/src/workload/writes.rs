@@ -12,6 +12,7 @@ use meshdrive_core::interface::{
     WriteOptions,
 };
 use meshdrive_core::path::DrivePath;
+use meshdrive_core::shapefile::{MAIN_PART, PartName};
 use meshdrive_metadata::namespace::BaseRule;
 
 use super::{Client, FILE_PATHS};
@@ -106,6 +107,7 @@ impl Write {
             lease_epoch: target.lease_epoch,
             other_bases: other_targets.iter().filter_map(Target::get_base_version).collect(),
             is_move: matches!(self, Self::Move { .. }),
+            has_main_part: PartName::parse(&target.path).is_some_and(|name| name.index != MAIN_PART),
         }
     }
 

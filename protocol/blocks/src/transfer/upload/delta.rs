@@ -37,7 +37,7 @@ impl Upload {
     /// Sends the new objects of `tree` to the voters, and returns the content for a fast proposal.
     ///
     /// Returns `None` if they are too long, or if `base`, the previous version, has too few valid holders.
-    async fn send_delta(&self, tree: &Tree, base: &Content) -> Option<Content> {
+    pub async fn send_delta(&self, tree: &Tree, base: &Content) -> Option<Content> {
         let (block_service, file_key, root) = (&self.block_service, self.options.file_key, tree.root);
         self.get_stream().is_none().then_some(())?;
         let objects = self.load_inline_objects(root).await.ok()?;

@@ -124,6 +124,9 @@ impl Acceptor {
     /// one would undo a part of a committed transaction.
     async fn find_base<'a>(&self, head: Option<&'a Record>) -> Result<Option<&'a Entry>, Rejection> {
         let entry = head.and_then(|head| head.entry.as_ref());
+        if let Some(&RecordKind::Guard(primary, slot)) = head.map(|head| &head.kind) {
+            Box::pin(self.check_guard_ended(primary, slot)).await?;
+        }
         let Some(intent) = head.and_then(Record::get_intent) else { return Ok(entry) };
         let mut retry = Retry::new(&self.environment, &self.metrics, STEP_TIMEOUT);
         let is_committed = match Box::pin(self.reader.read_outcome(intent, &mut retry)).await {

@@ -89,11 +89,15 @@ impl Acceptor {
             Err(HoldError::Failed(_)) => return Ok(None),
             Ok(()) => {}
         }
+        if !self.wait_for_prerequisites(request.shard, vote).await {
+            return Ok(None);
+        }
         let write_vote = |mut shard: AdmittedShard| -> IncarnationVector {
             shard.state.votes.add_vote(vote.clone(), &self.environment);
             shard.incarnations
         };
         let incarnations = self.admit_fast_vote(request, vote)?.map(write_vote);
+        self.notify_primary(request.shard, &vote.proposal.record);
         Ok(incarnations.map(|incarnations| (record_hash, incarnations)))
     }
 

@@ -11,6 +11,7 @@ mod fetched_receipts;
 mod generations;
 mod leases;
 mod prepare;
+mod prerequisites;
 mod promises;
 mod queries;
 mod requests;
@@ -80,7 +81,7 @@ pub struct AcceptorShard {
     state: DiskMutex<ShardState>,
     /// Notified when a generation's incarnations or readiness change, and on each roster change.
     pub generation_changes: Event,
-    /// Notified for each new head.
+    /// Notified for each new head, and for each fast vote that may be a prerequisite.
     pub head_changes: Event,
     /// Whether this server keeps the shard's history as a learner. It changes only under the lock of `state`.
     is_learning: AtomicBool,

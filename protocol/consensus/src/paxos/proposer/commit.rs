@@ -12,7 +12,7 @@ use futures::{StreamExt, stream};
 use meshdrive_core::certificate::CertifiedRecord;
 use meshdrive_core::entry::Entry;
 use meshdrive_core::environment::{MonotonicTime, wait_until};
-use meshdrive_core::ids::{KeyVersion, RequestId, RosterVersion, Slot, Version};
+use meshdrive_core::ids::{FileKey, KeyVersion, RequestId, RosterVersion, Slot, Version};
 use meshdrive_core::link::LinkClaim;
 use meshdrive_core::record::{LogId, SignedRecord};
 
@@ -79,6 +79,7 @@ impl Proposer {
             is_forwardable: queue_wait == QueueWait::UnlessContended,
             is_contended: false,
             links: Vec::new(),
+            prerequisites: Vec::new(),
             attested_slot: None,
             observed_bounds: None,
             departure: Departure::default(),
@@ -136,6 +137,8 @@ pub struct Commit<'a> {
     /// Whether the last attempt has had that rejection.
     is_contended: bool,
     links: Vec<LinkClaim>,
+    /// See [`Self::set_prerequisites`].
+    prerequisites: Vec<(FileKey, Slot)>,
     /// See [`Self::get_attested_slot`].
     attested_slot: Option<Slot>,
     /// See [`Self::get_observed_bounds`].

@@ -4,12 +4,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::FutureExt;
 use futures::future::BoxFuture;
+use futures::{FutureExt, TryFutureExt};
 use meshdrive_core::certificate::CertifiedRecord;
 use meshdrive_core::entry::Entry;
-use meshdrive_core::ids::RequestId;
-use meshdrive_core::record::{Intent, LogId, SignedRecord};
+use meshdrive_core::ids::{RequestId, Slot};
+use meshdrive_core::record::{Intent, LogId, RecordKind, SignedRecord};
 
 use super::Proposer;
 use crate::paxos::messages::Rejection;
@@ -27,9 +27,9 @@ const OUTCOME_READ_DELAY: Duration = Duration::from_millis(40);
 const MAX_SENT_PRIMARY_PARTS: usize = 8;
 
 impl Proposer {
-    /// Returns the head that shows an acceptor the outcome of the intent in `head`, if there is one.
+    /// Returns the head that shows an acceptor the outcome of the intent or guard in `head`, if there is one.
     pub(super) fn get_primary_head(&self, head: Option<&CertifiedRecord>) -> Option<Arc<CertifiedRecord>> {
-        let primary = self.logs.get_head(LogId::File(head?.get_intent()?.primary))?;
+        let primary = self.logs.get_head(LogId::File(head?.get_primary_position()?.0))?;
         let transaction = primary.entry.as_ref().and_then(|entry| entry.transaction.as_ref());
         transaction.is_none_or(|transaction| transaction.other_parts.len() <= MAX_SENT_PRIMARY_PARTS).then_some(primary)
     }
@@ -43,6 +43,9 @@ impl Proposer {
         timeout: Duration,
     ) -> BoxFuture<'a, Result<Option<Entry>, Rejection>> {
         let entry = head.and_then(|head| head.entry.clone());
+        if let Some(&RecordKind::Guard(primary, slot)) = head.map(|head| &head.kind) {
+            return self.end_guard(LogId::File(primary), slot, timeout).map_ok(|()| entry).boxed();
+        }
         let Some((record, intent)) = head.and_then(|head| Some((head, head.get_intent()?))) else {
             return std::future::ready(Ok(entry)).boxed();
         };
@@ -66,7 +69,30 @@ impl Proposer {
         Ok(self.decide_outcome(intent, timeout).await?)
     }
 
+    /// Returns once `slot` of `log`, which a guard names, is decided. If it stays open, it is filled.
+    async fn end_guard(&self, log: LogId, slot: Slot, timeout: Duration) -> Result<(), Rejection> {
+        self.wait_for_own_commit(log, slot).await;
+        let mut retry = Retry::new(&self.environment, &self.metrics, timeout);
+        for _ in 0..OUTCOME_READ_COUNT {
+            if !self.reader.is_slot_open(log, slot, &mut retry).await? {
+                return Ok(());
+            }
+            self.environment.sleep(OUTCOME_READ_DELAY).await;
+        }
+        self.decide_slot(log, slot, &mut retry).await
+    }
+
+    /// Waits for `slot` of `log` while this peer commits to that log, but no longer than a quorum read would take.
+    async fn wait_for_own_commit(&self, log: LogId, slot: Slot) {
+        let round_trip = self.client.get_log_group(log).map(|group| group.round_trip).unwrap_or_default();
+        let decision = self.commit_locks.wait_for_head(log, || self.logs.get_head_slot(log) >= slot);
+        _ = self.environment.run_with_timeout(round_trip, decision).await;
+    }
+
     async fn decide_outcome(&self, intent: &Intent, timeout: Duration) -> Result<bool, Rejection> {
+        if intent.parent.is_none() {
+            self.wait_for_own_commit(LogId::File(intent.primary), intent.primary_slot).await;
+        }
         let (mut retry, mut read_count) = (Retry::new(&self.environment, &self.metrics, timeout), 0);
         loop {
             read_count += 1;

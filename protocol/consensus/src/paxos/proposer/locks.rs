@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use event_listener::Event;
-use meshdrive_core::environment::{Environment, MonotonicTime, TimeoutError};
+use meshdrive_core::environment::{Environment, MonotonicTime, TimeoutError, wait_until};
 use meshdrive_core::record::LogId;
 use parking_lot::Mutex;
 use tokio::sync::{Mutex as AsyncMutex, OwnedMutexGuard};
@@ -60,6 +60,12 @@ impl LogLocks {
     /// Tells the running commit to `log`, if there is one, that this peer has a new head.
     pub fn notify_head_change(&self, log: LogId) {
         self.0.lock().get(&log).map(|(queue, _)| queue.head_changes.notify(usize::MAX));
+    }
+
+    /// Waits until `is_reached` holds for the head of `log`. It returns at once if `log` has no commit in progress.
+    pub async fn wait_for_head(&self, log: LogId, is_reached: impl Fn() -> bool) {
+        let Some(queue) = self.0.lock().get(&log).map(|(queue, _)| queue.clone()) else { return };
+        wait_until(&queue.head_changes, || is_reached().then_some(())).await;
     }
 
     /// Waits for the earlier commits to `log` as `queue_wait` says. Returns the rest of `timeout` too.

@@ -14,6 +14,7 @@ mod fence;
 mod intents;
 mod locks;
 mod prepare;
+mod prerequisites;
 mod renew;
 mod replication;
 mod silent_shards;

@@ -372,7 +372,11 @@ impl Proposer {
         {
             let record = &vote.proposal.record;
             match get_key_status(record, &prepared.view.roster, || prepared.control_head.clone()) {
-                KeyStatus::Current | KeyStatus::Listed => usable_votes.push(vote),
+                KeyStatus::Current | KeyStatus::Listed => {
+                    if self.decide_prerequisites(record, retry.get_remaining_time()).await? {
+                        usable_votes.push(vote);
+                    }
+                }
                 KeyStatus::Unlisted => {}
                 KeyStatus::AwaitingCutover => {
                     // An unlisted record may be decided. Only promises given after the cutover are sure to show that.

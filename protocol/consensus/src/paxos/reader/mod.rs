@@ -125,6 +125,15 @@ impl LogReader {
         }
     }
 
+    /// Returns whether `slot` of `log` is undecided, and can still be decided. A slot after a lost one cannot.
+    pub(crate) async fn is_slot_open(&self, log: LogId, slot: Slot, retry: &mut Retry<'_>) -> Result<bool, Rejection> {
+        self.logs.wait_for_epoch(log, retry.get_remaining_time()).await?;
+        if self.logs.get_head_slot(log) < slot {
+            self.read_decided(log, Vec::new(), retry).await?;
+        }
+        Ok(self.logs.get_head_slot(log) + 1 == slot)
+    }
+
     /// Returns a view with every slot of `log` that was decided before this call.
     pub(crate) async fn read_decided(
         &self,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use futures::future::{Either, maybe_done, select};
 use meshdrive_core::entry::Entry;
-use meshdrive_core::ids::Ballot;
+use meshdrive_core::ids::{Ballot, FileKey, Slot};
 
 use super::{Basis, Commit, Failure, State};
 use crate::paxos::messages::Proposal;
@@ -22,6 +22,12 @@ impl<'a> Commit<'a> {
     /// Makes every attempt begin with a Prepare, which suits a draft that takes a round trip to build.
     pub fn without_fast_attempts(self) -> Self {
         Self { fast_attempt_count: 0, ..self }
+    }
+
+    /// Makes the next fast proposal depend on the undecided intents and guards in `prerequisites`. Before any other
+    /// draft, the caller waits for their decisions.
+    pub fn set_prerequisites(&mut self, prerequisites: Vec<(FileKey, Slot)>) {
+        self.prerequisites = prerequisites;
     }
 
     /// Returns the state on which a fast attempt would build now, if one is possible. No quorum has confirmed it.
@@ -56,6 +62,7 @@ impl<'a> Commit<'a> {
         let (proposer, CommitRequest { request_id, claim, .. }) = (self.proposer, &self.request);
         let mut proposal = proposer.build_unsigned_proposal(&view, entry, (*request_id, *claim), draft).ok();
         if let Some(Proposal { record, .. }) = &mut proposal {
+            record.record.prerequisites = std::mem::take(&mut self.prerequisites);
             record.signature = proposer.sign_fast_record(record, view.roster.drive_id).await;
         }
         // The key and the roster lease are checked after the wait for a batch.
