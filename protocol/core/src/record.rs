@@ -285,6 +285,11 @@ impl Record {
         self.get_intent().filter(|intent| intent.parent.is_some())
     }
 
+    /// Returns the intent if it answers for the request of its entry once it takes effect, as each parent intent does.
+    pub fn get_request_intent(&self) -> Option<&Intent> {
+        self.get_intent().filter(|intent| intent.entry.request_id != self.request_id)
+    }
+
     /// Returns the slot of another log that is decided before the successor of this intent or guard.
     pub fn get_primary_position(&self) -> Option<(FileKey, Slot)> {
         match self.kind {

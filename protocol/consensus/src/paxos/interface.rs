@@ -100,6 +100,13 @@ pub enum Draft {
         /// The holders' signatures.
         receipts: Vec<Signature>,
     },
+    /// Like [`Self::Intent`], for a part that is a call of its own. Its commit needs `with_parent_intent`.
+    RequestIntent {
+        /// The part.
+        intent: Box<Intent>,
+        /// The holders' signatures.
+        receipts: Vec<Signature>,
+    },
     /// Keeps the version and the lease until this slot of another log is decided.
     Guard(FileKey, Slot),
     /// Starts an explicit lease.

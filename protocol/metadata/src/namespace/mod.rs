@@ -31,6 +31,7 @@ mod moved_retries;
 mod moves;
 mod orphans;
 mod pacing;
+mod part_batches;
 mod past_trees;
 mod path_status;
 mod quota_checks;
@@ -80,6 +81,7 @@ pub struct Namespace {
     retainer: Option<Arc<dyn VersionRetainer>>,
     creation_locks: Arc<directories::NameLocks>,
     main_part_locks: Arc<directories::NameLocks>,
+    part_queues: Arc<part_batches::PartQueues>,
     directory_proposals: Arc<writes::new_directories::DirectoryProposals>,
     directory_reads: Arc<confirmed_paths::DirectoryReads>,
     move_cache: Arc<moved_retries::MoveCache>,
@@ -108,6 +110,7 @@ impl Namespace {
             retainer,
             creation_locks,
             main_part_locks: Arc::default(),
+            part_queues: Arc::default(),
             directory_proposals,
             directory_reads,
             move_cache,

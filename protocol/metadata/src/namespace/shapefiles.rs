@@ -10,8 +10,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use futures::FutureExt;
-use futures::future::{BoxFuture, OptionFuture, ready};
-use meshdrive_core::content::Content;
+use futures::future::{OptionFuture, ready};
 use meshdrive_core::ids::{FileKey, KeyVersion, LeaseEpoch, Slot};
 use meshdrive_core::interface::{DriveError, DriveResult, VersionInfo, WriteOptions};
 use meshdrive_core::record::LogId;
@@ -20,16 +19,13 @@ use meshdrive_core::shapefile::{MAIN_PART, PartName};
 use crate::namespace::errors::build_conflict;
 use crate::namespace::file_sets::FileSetPlan;
 use crate::namespace::resolution::{Directory, Location};
-use crate::namespace::transactions::TransactionPlan;
+use crate::namespace::transactions::{Change, TransactionPlan};
 use crate::namespace::versions::{LogState, NewVersion};
 use crate::namespace::writes::WriteOrigin;
 use crate::namespace::{BaseRule, ContentBuilder, FileVersion, Namespace, PendingWrite, PreparedContent};
 
 /// An attempt may reveal that this member has acquired or lost the lease of a `.shp`.
 const MAX_ATTEMPTS: usize = 3;
-
-/// A version of a `.shp` with the content of its predecessor, and the receipts that are collected beside its commit.
-pub(crate) type Repetition = (NewVersion, BoxFuture<'static, Option<Content>>);
 
 /// The content of a deletion or a copy.
 pub(crate) struct NoContent;
@@ -63,9 +59,7 @@ impl PendingWrite<'_> {
         builder: &mut B,
         original: Option<&FileVersion>,
     ) -> DriveResult<Option<VersionInfo>> {
-        if self.is_saved || !self.may_repeat_main_part() {
-            return Ok(None);
-        }
+        let Some(main_part) = self.locate_main_part().filter(|_| !self.is_saved) else { return Ok(None) };
         // A transaction cannot depend on the creation of its directory.
         if let Some(parent) = self.get_unconfirmed_parent()
             && !self.namespace.confirm_directory(parent, &self.location, self.get_timeout()).await?
@@ -74,12 +68,17 @@ impl PendingWrite<'_> {
         }
         let writes = std::slice::from_ref(self);
         let mut plan = FileSetPlan::new(writes, std::slice::from_mut(builder), vec![original.cloned()]);
+        if original.is_none()
+            && let Some(saved) = Box::pin(self.commit_in_batch(main_part, &mut plan)).await?
+        {
+            return Ok(Some(saved));
+        }
         Ok(Box::pin(self.namespace.commit_with_main_parts(writes, &mut plan)).await?.pop())
     }
 
     /// Returns the repetition of the `.shp` in `state`, or `None` if that is no file or no server has its content. It
     /// must not block the other parts for good.
-    pub(crate) async fn build_repetition(&self, state: &LogState) -> DriveResult<Option<Repetition>> {
+    pub(super) async fn build_repetition(&self, state: &LogState) -> DriveResult<Option<Change>> {
         let (namespace, timeout) = (self.namespace, self.get_timeout());
         let Some(source) = state.get_existing().filter(|source| source.is_file() && !source.is_damaged) else {
             return Ok(None);
@@ -110,7 +109,7 @@ fn list_main_parts(writes: &[PendingWrite<'_>]) -> Vec<Location> {
 }
 
 impl Namespace {
-    fn begin_repetition(
+    pub(super) fn begin_repetition(
         &self,
         location: &Location,
         lease_epoch: Option<LeaseEpoch>,
@@ -168,7 +167,7 @@ impl Namespace {
     }
 
     /// Returns the epoch of the lease of `file_key`, if this peer's member holds it.
-    fn find_own_lease(&self, file_key: FileKey) -> Option<LeaseEpoch> {
+    pub(super) fn find_own_lease(&self, file_key: FileKey) -> Option<LeaseEpoch> {
         let head = self.heads.get_head(LogId::File(file_key))?;
         let roster = self.roster.get_roster();
         let get_member = |peer| roster.get_peer(peer).map(|peer| peer.member);

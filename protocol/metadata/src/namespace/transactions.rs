@@ -26,7 +26,6 @@ use meshdrive_core::record::{Intent, LogId, MAX_PREREQUISITES};
 
 use crate::namespace::pacing::MAX_UNPACED_COUNT;
 use crate::namespace::quotas::compute_growth;
-use crate::namespace::shapefiles::Repetition;
 use crate::namespace::versions::{LogState, NewVersion};
 use crate::namespace::volumes::check_transaction_volume;
 use crate::namespace::writes::{Probe, WriteOrigin};
@@ -67,7 +66,7 @@ pub(crate) trait TransactionPlan: Send {
 
 /// Why one attempt did not commit.
 #[derive(Clone)]
-enum AttemptError {
+pub(super) enum AttemptError {
     /// A log or the drive key changed after the attempt read it.
     Aborted,
     Failed(DriveError),
@@ -88,6 +87,8 @@ impl AttemptError {
     }
 }
 
+/// The next version of one log, and the receipts that are collected beside its commit.
+pub(super) type Change = (NewVersion, BoxFuture<'static, Option<Content>>);
 /// Takes the log and the slot in which an intent or a guard is proposed.
 type PositionSender = oneshot::Sender<(FileKey, Slot)>;
 /// The commits of all intents and guards of one attempt.
@@ -99,6 +100,10 @@ struct Part<'a> {
     base: &'a LogState,
     /// `None` for a guard.
     new_version: Option<NewVersion>,
+    /// The time of each version that the record adds. Only the `.shp` of a batch has several.
+    saved_times: Vec<i64>,
+    /// Whether the record answers for the request ID of a client's call: the primary, or else each part of a batch.
+    is_call: bool,
     transaction: Option<Transaction>,
     /// The result of [`TransactionPlan::wait_for_receipts`].
     receipts: Shared<BoxFuture<'static, Option<Content>>>,
@@ -154,7 +159,11 @@ impl Namespace {
     }
 
     /// Returns the states of this peer's heads, unless the transaction has to begin with a quorum's.
-    async fn peek_logs(&self, writes: &[PendingWrite<'_>], plan: &mut dyn TransactionPlan) -> Option<Vec<LogState>> {
+    pub(super) async fn peek_logs(
+        &self,
+        writes: &[PendingWrite<'_>],
+        plan: &mut dyn TransactionPlan,
+    ) -> Option<Vec<LogState>> {
         let file_keys: Vec<FileKey> = writes.iter().map(PendingWrite::get_file_key).collect();
         let is_fast = |&file_key: &FileKey| self.consensus.proposer.list_fast_voters(LogId::File(file_key)).is_some();
         (!plan.needs_quorum_states() && file_keys.iter().all(is_fast)).then_some(())?;
@@ -209,7 +218,21 @@ impl Namespace {
         if let Some(closing) = &closing {
             states.to_mut()[0].head_slot = closing.record.slot;
         }
-        let states = &*states;
+        self.commit_changes(writes, &states, changes, closing, plan).await
+    }
+
+    /// Commits `changes` as the successors of `states`. `closing` is the closing record in the primary's log.
+    ///
+    /// If the primary is a repetition, the transaction is a [batch](super::part_batches) of independent calls.
+    pub(super) async fn commit_changes(
+        &self,
+        writes: &[PendingWrite<'_>],
+        states: &[LogState],
+        changes: Vec<Option<Change>>,
+        closing: Option<Committed>,
+        plan: &mut dyn TransactionPlan,
+    ) -> Result<Decision, AttemptError> {
+        let is_batch = writes[0].origin == WriteOrigin::Repetition;
         let (id, saved_ns) =
             (TransactionId(self.environment.generate_bytes()), self.environment.runtime.get_wall_time_ns());
         let changed_states = Vec::from_iter(states.iter().zip(&changes).filter(|(_, it)| it.is_some()).map(|it| it.0));
@@ -222,17 +245,22 @@ impl Namespace {
                 if parts.is_empty() || changed_states.len() <= MAX_FULLY_LINKED_PARTS { states.len() } else { 1 };
             let other_parts = others.take(link_count).map(|other| (other.file_key, other.get_version() + 1)).collect();
             let (new_version, receipts) = change.unzip();
+            // In a batch, each part has the time of its own version of the `.shp`.
+            let indexes = if parts.is_empty() { 1..writes.len() } else { parts.len()..parts.len() + 1 };
+            let indexes = if is_batch { indexes } else { 0..1 };
             parts.push(Part {
                 write,
                 base,
-                new_version: new_version.map(|new_version| NewVersion { saved_ns: Some(saved_ns), ..new_version }),
+                new_version,
+                saved_times: indexes.map(|index| saved_ns.saturating_add(index as i64)).collect(),
+                is_call: is_batch != parts.is_empty(),
                 transaction: has_parts.then_some(Transaction { id, other_parts }),
                 receipts: receipts.unwrap_or_else(|| ready(None).boxed()).shared(),
             });
         }
         let (committed, intents) = self.commit_records(&mut parts, closing, plan).await?;
         let secondaries = &parts[1..];
-        writes[0].path_status.claims.record_decision();
+        writes.iter().for_each(|write| write.path_status.claims.record_decision());
         // The servers settle a large transaction. Its no-ops would take this peer's uplink from the reply's confirmations.
         for (part, intent) in secondaries.iter().zip(&intents).filter(|_| intents.len() <= MAX_UNPACED_COUNT) {
             if part.new_version.is_some() {
@@ -310,7 +338,7 @@ impl Namespace {
     }
 
     /// Checks the paths of an attempt whose primary has `state`, unless the acceptors of each part will attest its own.
-    async fn check_paths(&self, writes: &[PendingWrite<'_>], state: &LogState) -> DriveResult<()> {
+    pub(super) async fn check_paths(&self, writes: &[PendingWrite<'_>], state: &LogState) -> DriveResult<()> {
         let has_own_path = |write: &&PendingWrite<'_>| write.origin != WriteOrigin::Repetition;
         if writes.iter().filter(has_own_path).all(PendingWrite::awaits_attestation) {
             return Ok(());
@@ -365,6 +393,10 @@ impl Namespace {
             .partition(|write| write.origin == WriteOrigin::Repetition);
         let write_count = path_writes.len();
         let transaction = match &primary.entry.transaction {
+            // An earlier call was a part of a batch.
+            Some(_) if write_count == 1 && committed.record.get_intent().is_some() => {
+                return Ok(vec![writes[0].acknowledge_version(&primary).await?]);
+            }
             // There was no `.shp` to repeat.
             None if write_count == 1 && !repetitions.is_empty() => {
                 let version = own_versions.first().unwrap_or(&primary);
@@ -402,23 +434,30 @@ impl Namespace {
                     .or(Err(DriveError::OutcomeUnknown))
             }))
             .await?;
-        let versions = Box::pin(writes[0].collect_part_replicas(&versions)).await?;
-        try_join_all(path_writes.clone().zip(&versions).map(|(write, version)| write.retain_version(version))).await?;
-        // A pin's download may have taken long.
-        let versions = Box::pin(writes[0].collect_part_replicas(&versions)).await?;
-        let mut saved =
-            Vec::from_iter(path_writes.zip(&versions).map(|(write, version)| write.make_version_visible(version)));
+        let mut saved = acknowledge_versions(&Vec::from_iter(path_writes.copied()), &versions).await?;
         saved.truncate(write_count);
         Ok(saved)
     }
 }
 
+/// Makes the `versions` of one transaction visible, each of which the write at the same index has added.
+pub(super) async fn acknowledge_versions(
+    writes: &[&PendingWrite<'_>],
+    versions: &[FileVersion],
+) -> DriveResult<Vec<VersionInfo>> {
+    let versions = Box::pin(writes[0].collect_part_replicas(versions)).await?;
+    try_join_all(writes.iter().zip(&versions).map(|(write, version)| write.retain_version(version))).await?;
+    // A pin's download may have taken long.
+    let versions = Box::pin(writes[0].collect_part_replicas(&versions)).await?;
+    Ok(writes.iter().zip(&versions).map(|(write, version)| write.make_version_visible(version)).collect())
+}
+
 /// Returns the change of each log, or `None` for a `.shp` that is only guarded. It reserves their quota.
-async fn build_changes(
+pub(super) async fn build_changes(
     writes: &[PendingWrite<'_>],
     states: &[LogState],
     plan: &mut dyn TransactionPlan,
-) -> DriveResult<Vec<Option<Repetition>>> {
+) -> DriveResult<Vec<Option<Change>>> {
     let own_count = writes.iter().take_while(|write| write.origin != WriteOrigin::Repetition).count();
     let repetitions = writes.iter().zip(states).skip(own_count).map(|(write, state)| write.build_repetition(state));
     let (versions, repetitions) = join(plan.build_versions(&states[..own_count]), try_join_all(repetitions)).await;
@@ -433,22 +472,29 @@ impl Part<'_> {
     /// Commits the intent or the guard of this part. `sender` gets the slot of its first proposal, if that is fast.
     async fn commit_intent(&self, primary: &LogState, sender: PositionSender) -> Result<Committed, AttemptError> {
         let (namespace, mut sender) = (self.write.namespace, Some(sender));
-        let request_id = RequestId(namespace.environment.generate_bytes());
+        let request_id =
+            if self.is_call { self.write.request_id } else { RequestId(namespace.environment.generate_bytes()) };
         let (primary, primary_slot) = (primary.file_key, primary.head_slot + 1);
-        let mut commit = self.begin_commit(request_id).await?;
+        let mut commit = self.begin_commit(request_id).await?.with_parent_intent(self.is_call);
         loop {
             let state = match self.prepare_commit(&mut commit).await? {
                 ControlFlow::Continue(state) => state,
-                ControlFlow::Break(committed) => return Ok(committed),
+                ControlFlow::Break(committed) => {
+                    // An earlier call with the same request ID may have a record, which excludes this one.
+                    let transaction = committed.record.get_intent().map(|intent| &intent.entry.transaction);
+                    let is_own = !self.is_call || transaction == Some(&self.transaction);
+                    return is_own.then_some(committed).ok_or(AttemptError::Aborted);
+                }
             };
             let draft = state.and_then(|state| {
-                let entry = self.seal_entry(&state, request_id)?;
+                let (mut entries, receipts) = self.seal_entries(&state, request_id)?;
                 let fast_sender = sender.take().filter(|_| state.fast_voters.is_some());
                 fast_sender.map(|sender| sender.send((state.file_key, state.head_slot + 1)));
-                Ok(entry.map_or(Draft::Guard(primary, primary_slot), |(entry, receipts)| Draft::Intent {
-                    intent: Box::new(Intent { primary, primary_slot, entry, parent: None }),
-                    receipts,
-                }))
+                Ok(match entries.pop().map(|entry| Box::new(Intent { primary, primary_slot, entry, parent: None })) {
+                    Some(intent) if self.is_call => Draft::RequestIntent { intent, receipts },
+                    Some(intent) => Draft::Intent { intent, receipts },
+                    None => Draft::Guard(primary, primary_slot),
+                })
             });
             self.propose_draft(&mut commit, draft).await?;
         }
@@ -478,10 +524,10 @@ impl Part<'_> {
                 intents.clone().await.map_err(|error| convert_error(error, has_proposed))?;
             }
             commit.set_prerequisites(std::mem::take(&mut prerequisites));
-            let entry = state.and_then(|state| self.seal_entry(&state, request_id));
-            let draft = entry.map(|entry| {
-                let (entry, receipts) = entry.expect("a primary has a version");
-                self.write.build_entry_draft(entry, receipts)
+            let entries = state.and_then(|state| self.seal_entries(&state, request_id));
+            let draft = entries.map(|(mut entries, receipts)| match entries.len() {
+                1 => self.write.build_entry_draft(entries.remove(0), receipts),
+                _ => Draft::Write { entries, receipts },
             });
             has_proposed |= draft.is_ok();
             // After the refusal of a prerequisite, the record that has left can never be decided.
@@ -533,12 +579,12 @@ impl Part<'_> {
             && (self.new_version.iter().all(|it| it.content.receipts.is_empty()) || !self.write.is_unconditional())
     }
 
-    /// Returns the entry of this part and its receipts, or `None` for a guard.
-    fn seal_entry(
+    /// Returns the entries of this part and their receipts. A guard has none.
+    fn seal_entries(
         &self,
         state: &LogState,
         request_id: RequestId,
-    ) -> Result<Option<(Entry, Vec<Signature>)>, AttemptError> {
+    ) -> Result<(Vec<Entry>, Vec<Signature>), AttemptError> {
         let is_intent = request_id != self.write.request_id;
         // Content that names voters has been sent to those only.
         let has_other_voters =
@@ -552,13 +598,23 @@ impl Part<'_> {
         if !has_same_base || state.key_version != self.base.key_version || has_other_voters {
             return Err(AttemptError::Aborted);
         }
-        let Some(new_version) = &self.new_version else { return Ok(None) };
-        let entry =
-            self.write.namespace.seal_version(state, new_version, request_id, self.write.get_fingerprint())?.entry;
-        let mut entry = Entry { ancestry: self.write.build_ancestry(), ..entry };
-        if let Some(transaction) = self.transaction.clone() {
-            entry = entry.into_part(transaction, state.current.as_ref().map(|base| &base.entry));
+        let (namespace, mut state, mut entries, mut receipts) =
+            (self.write.namespace, state.clone(), Vec::new(), Vec::new());
+        let Some(new_version) = &self.new_version else { return Ok((entries, receipts)) };
+        for &saved_ns in &self.saved_times {
+            let is_last = entries.len() + 1 == self.saved_times.len();
+            let request_id = if is_last { request_id } else { RequestId(namespace.environment.generate_bytes()) };
+            let new_version = NewVersion { saved_ns: Some(saved_ns), ..new_version.clone() };
+            let version = namespace.seal_version(&state, &new_version, request_id, self.write.get_fingerprint())?;
+            let mut entry = Entry { ancestry: self.write.build_ancestry(), ..version.entry.clone() };
+            if let Some(transaction) = self.transaction.clone().filter(|_| is_last) {
+                entry = entry.into_part(transaction, state.current.as_ref().map(|base| &base.entry));
+            }
+            entries.push(entry);
+            receipts.extend(new_version.content.receipts);
+            state.current = Some(version);
+            state.lease_epoch += u64::from(self.write.options.lease_epoch.is_none());
         }
-        Ok(Some((entry, new_version.content.receipts.clone())))
+        Ok((entries, receipts))
     }
 }

@@ -115,7 +115,8 @@ impl Model {
             self.commit_intents(file_key, record)?;
             self.commit_parent_intents(record)?;
             if !batched.is_empty() {
-                self.count_event("committed batches of appends");
+                let has_parts = record.entry.as_ref().is_some_and(|entry| entry.transaction.is_some());
+                self.count_event(if has_parts { "committed batches of parts" } else { "committed batches of appends" });
             }
             return self.find_directory_parents().map(drop);
         }

@@ -1,8 +1,9 @@
 //! The log of a `.shp` orders and fences the changes of the other parts.
 
+use futures::TryStreamExt;
 use futures::future::join;
 use meshdrive_consensus::paxos::messages::FastAccept;
-use meshdrive_core::interface::{Drive, Etag, MoveTracing, PageRequest, ReadOptions};
+use meshdrive_core::interface::{Attributes, Drive, Etag, MoveTracing, PageRequest, ReadOptions};
 use meshdrive_core::record::SignedRecord;
 use meshdrive_drive::Services;
 
@@ -278,4 +279,148 @@ fn two_fast_votes_do_not_force_a_primary_whose_intent_has_lost_its_slot() -> Dri
 #[test]
 fn primary_gets_no_fast_vote_before_its_intent() -> DriveResult<()> {
     recover_part_without_its_intent(|record, _| record.get_intent().is_none())
+}
+
+/// Saves the parts with `extensions` through [`LAPTOP`], each 20 ms after the one before. Returns the milliseconds from the
+/// start of each save until a server at another site has read it.
+fn time_upload(simulation: &Simulation, cluster: &Cluster, stem: &str, extensions: &[&str]) -> Vec<u128> {
+    let [writer, reader] = [LAPTOP, PeerId(1)].map(|peer| cluster.get_services(peer).unwrap());
+    let paths = Vec::from_iter(extensions.iter().map(|extension| format!("{stem}.{extension}")));
+    let bases = simulation.block_on(join_all(
+        paths.iter().map(async |path| writer.get_info(&parse_path(path), ReadOptions::default()).await.ok()),
+    ));
+    let time_part = async |(index, (path, base)): (usize, (&String, Option<VersionInfo>))| {
+        simulation.sleep(ROUND_TRIP / 3 * index as u32).await;
+        let (start_time, body) = (simulation.get_time(), Bytes::from(format!("{path} {:?}", simulation.get_time())));
+        let (path, options) = (parse_path(path), build_options(base.as_ref().map(|info| info.etag)));
+        let read = async {
+            let mut min_version = base.map_or(0, |info| info.version) + 1;
+            loop {
+                let file = reader.open_file(&path, ReadOptions { min_version, ..Default::default() }).await.unwrap();
+                let blocks = file.read_range(0..file.get_info().size, DEFAULT_TIMEOUT).await.unwrap();
+                if blocks.try_collect::<Vec<Bytes>>().await.unwrap().concat() == body {
+                    return (simulation.get_time() - start_time).as_millis();
+                }
+                min_version = file.get_info().version + 1;
+            }
+        };
+        let (saved, duration) =
+            join(writer.write_file(&path, WriteMode::Replace, body.clone().into(), options), read).await;
+        saved.map(|_| duration).unwrap()
+    };
+    let durations = simulation.block_on(join_all(paths.iter().zip(bases).enumerate().map(time_part)));
+    simulation.run_for(DEFAULT_TIMEOUT * 6);
+    durations
+}
+
+#[test]
+fn part_that_waits_for_no_other_is_read_after_one_round_trip() {
+    let simulation = Simulation::new(1);
+    let cluster = start_topology(&simulation, Topology { chunk_size: 1 << 20, ..build_topology(5, 2) });
+    separate_sites(&simulation, &cluster);
+    time_upload(&simulation, &cluster, "job/notes", &["txt"]);
+    time_upload(&simulation, &cluster, "job/a", &["shp"]);
+    for stem in ["job/a", "job/a", "job/alone", "job/alone"] {
+        let durations = time_upload(&simulation, &cluster, stem, &["dbf"]);
+        assert!(durations[0] < ROUND_TRIP.as_millis() * 5 / 4, "{stem}: {durations:?}");
+    }
+    assert_eq!(cluster.checker.take_results().0, None);
+}
+
+#[test]
+fn parts_that_wait_for_the_main_part_share_one_round_trip() {
+    let simulation = Simulation::new(1);
+    let cluster = start_topology(&simulation, Topology { chunk_size: 1 << 20, ..build_topology(5, 2) });
+    separate_sites(&simulation, &cluster);
+    time_upload(&simulation, &cluster, "job/notes", &["txt"]);
+    for _ in 0..3 {
+        let durations = time_upload(&simulation, &cluster, "job/a", &["shp", "shx", "dbf", "prj"]);
+        // The last part begins one round trip after the first.
+        let end_times = (0..).zip(&durations).map(|(index, duration)| duration + ROUND_TRIP.as_millis() / 3 * index);
+        assert!(end_times.max() < Some(ROUND_TRIP.as_millis() * 9 / 4), "{durations:?}");
+    }
+    let reader = cluster.get_services(SERVER).unwrap();
+    let list_times = |path| simulation.block_on(list_history(&reader, path)).into_iter().map(|info| info.saved_ns);
+    let main_times = Vec::from_iter(list_times("job/a.shp"));
+    assert!(main_times.len() == 12 && main_times.is_sorted_by(|earlier, later| earlier < later), "{main_times:?}");
+    for (index, path) in (1..).zip(OTHER_PARTS) {
+        assert!(list_times(path).eq(main_times[index..].iter().copied().step_by(4)), "{path}");
+    }
+    assert_eq!(cluster.checker.take_results().0, None);
+}
+
+/// Appends to each of [`OTHER_PARTS`] at once. Each call has its path as its idempotency key.
+async fn append_to_parts(drive: &Services) -> Vec<DriveResult<Etag>> {
+    let append_to_part = async |path: &str| {
+        let options = WriteOptions { idempotency_key: Some(path.to_owned()), ..WriteOptions::default() };
+        Ok(drive.write_file(&parse_path(path), WriteMode::Append, Bytes::from("x").into(), options).await?.etag)
+    };
+    join_all(Vec::from_iter(OTHER_PARTS.map(append_to_part))).await
+}
+
+#[test]
+fn retry_of_a_batch_saves_each_part_once() -> DriveResult<()> {
+    let filters: [fn(&SignedRecord, PeerId) -> bool; 4] = [
+        |_, _| true,
+        |_, acceptor| acceptor.0 < 2,
+        |record, _| record.get_intent().is_some(),
+        |record, acceptor| record.get_intent().is_some() || acceptor.0 < 3,
+    ];
+    for (index, is_delivered) in filters.into_iter().enumerate() {
+        let simulation = Simulation::new(1);
+        let cluster = start_cluster(&simulation);
+        separate_sites(&simulation, &cluster);
+        let writer = cluster.get_services(LAPTOP).unwrap();
+        simulation.block_on(save_file(&writer, "job/notes", build_options(None)))?;
+        simulation.run_for(DEFAULT_TIMEOUT);
+        deliver_only(&simulation, move |message| {
+            let record = decode_fast_record(message).filter(|it| it.get_intent().is_some() || it.slot > 1);
+            record.is_none_or(|record| is_delivered(&record, message.destination))
+        });
+        let _saves = cluster.world.spawn_on(LAPTOP, async move {
+            join(save_file(&writer, "job/a.shp", build_options(None)), append_to_parts(&writer)).await
+        });
+        simulation.run_for(ROUND_TRIP * 7 / 4);
+        cluster.stop_peer(LAPTOP, World::crash_peer);
+        simulation.clear_message_filter();
+        let sibling = cluster.get_services(cluster.plan.topology.get_sibling(LAPTOP)).unwrap();
+        let results = [(); 2].map(|()| simulation.block_on(append_to_parts(&sibling)));
+        assert_eq!(results[0], results[1]);
+        for (path, result) in OTHER_PARTS.into_iter().zip(results[0].clone()) {
+            let etags = simulation.block_on(list_history(&sibling, path)).into_iter().map(|info| info.etag);
+            assert_eq!(Vec::from_iter(etags), [result?], "filter {index}");
+        }
+        assert_eq!(simulation.block_on(list_history(&sibling, "job/a.shp")).len(), 4, "filter {index}");
+        let (violation, counts) = cluster.checker.take_results();
+        assert_eq!(violation, None, "filter {index}");
+        assert!(index > 0 || counts.get("committed batches of parts") >= Some(&1), "{counts:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn stale_part_of_a_batch_is_refused_alone() -> DriveResult<()> {
+    let simulation = Simulation::new(1);
+    let cluster = start_cluster(&simulation);
+    separate_sites(&simulation, &cluster);
+    let [colleague, writer] = [SERVER, LAPTOP].map(|peer| cluster.get_services(peer).unwrap());
+    let main = simulation.block_on(save_file(&writer, "job/a.shp", build_options(None)))?;
+    let table = simulation.block_on(save_file(&writer, "job/a.dbf", build_options(None)))?;
+    simulation.run_for(DEFAULT_TIMEOUT);
+    // A change of attributes is no transaction, so the writer's head of the `.shp` stays current.
+    let options = WriteOptions {
+        attributes: Attributes { mode: Some(0o600), ..Attributes::default() },
+        ..WriteOptions::default()
+    };
+    deliver_only(&simulation, |message| message.destination != LAPTOP || message.method != Method::POLL);
+    simulation.block_on(colleague.namespace.set_attributes(&table.path, options))?;
+    let bases =
+        [("job/a.shp", Some(main.etag)), ("job/a.shx", None), ("job/a.dbf", Some(table.etag)), ("job/a.prj", None)];
+    let results =
+        simulation.block_on(join_all(bases.map(|(path, base)| save_file(&writer, path, build_options(base)))));
+    assert!(matches!(results[..], [Ok(_), Ok(_), Err(DriveError::StaleVersion(Some(_))), Ok(_)]), "{results:?}");
+    simulation.clear_message_filter();
+    assert_eq!(simulation.block_on(list_history(&colleague, "job/a.shp")).len(), 5);
+    assert_eq!(cluster.checker.take_results().0, None);
+    Ok(())
 }

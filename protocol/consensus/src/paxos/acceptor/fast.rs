@@ -139,7 +139,7 @@ impl Acceptor {
             && shard.state.votes.has_capacity_for((record.log, record.slot));
         let Some(head) = head.filter(|_| is_free) else { return is_free };
         let mut request_ids = list_request_ids(record);
-        request_ids.extend(record.get_parent_intent().map(|intent| intent.entry.request_id));
+        request_ids.extend(record.get_request_intent().map(|intent| intent.entry.request_id));
         // A write that takes the version of the parent intent at the head is valid only if that intent is aborted.
         let is_aborted_head = |found: &SignedRecord| {
             let replaces_version = |intent: &Intent| record.get_version() == intent.entry.version;

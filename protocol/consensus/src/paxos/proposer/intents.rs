@@ -123,7 +123,22 @@ impl Proposer {
         }
     }
 
-    /// Makes `view` show each parent intent of `request` that takes effect or, without `needs_effect`, that is decided.
+    /// Like [`Self::decide_outcome`]. After the retention of the primary record, only the head of `view` answers for it.
+    async fn decide_past_outcome(
+        &self,
+        intent: &Intent,
+        view: &QuorumView,
+        timeout: Duration,
+    ) -> Result<bool, Rejection> {
+        match self.decide_outcome(intent, timeout).await {
+            Err(Rejection::Collected) => {
+                Ok(view.head.as_ref().and_then(|head| head.entry.as_ref()) == Some(&intent.entry))
+            }
+            result => result,
+        }
+    }
+
+    /// Makes `view` show each intent of `request` that takes effect or, without `needs_effect`, that is decided.
     pub(super) async fn resolve_request_intents(
         &self,
         view: &mut QuorumView,
@@ -132,11 +147,11 @@ impl Proposer {
         timeout: Duration,
     ) -> Result<(), Rejection> {
         let is_own = |intent: &Intent| request.list_request_ids().contains(&intent.entry.request_id);
-        let records = view.iterate_request_records().filter(|record| record.get_parent_intent().is_some_and(is_own));
+        let records = view.iterate_request_records().filter(|record| record.get_request_intent().is_some_and(is_own));
         let records: BTreeMap<_, _> = records.map(|record| (record.slot, record.clone())).collect();
         for record in records.into_values() {
             if let Some(intent) = record.get_intent()
-                && (!needs_effect || Box::pin(self.decide_outcome(intent, timeout)).await?)
+                && (!needs_effect || Box::pin(self.decide_past_outcome(intent, view, timeout)).await?)
             {
                 view.request_intents.push(record);
             }

@@ -31,6 +31,9 @@ const HISTORY_TIMEOUT: Duration = Duration::from_secs(5);
 /// The pause before a server's pass over its held logs. It grows while passes publish nothing.
 const PASS_BACKOFF: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(30));
 const PASS_BATCH_LENGTH: usize = 16;
+/// The records of a transaction that are decided together reach a site in any order. A read waits this long for the
+/// others, and asks its servers after each delay, before it asks a quorum.
+const ARRIVAL_DELAYS: [Duration; 2] = [Duration::from_millis(2), Duration::from_millis(8)];
 
 /// What a read may use of one log.
 pub(crate) enum Selection {
@@ -120,6 +123,13 @@ impl PublishedView {
         };
         if !read.is_latest() && !versions.is_empty() {
             _ = self.source.refresh_files(&Vec::from_iter(versions.keys().copied()), read).await;
+            for delay in ARRIVAL_DELAYS {
+                let missing_keys = Vec::from_iter(list_missing().into_iter().map(|(file_key, _)| file_key));
+                if !missing_keys.is_empty() && self.context.environment.get_remaining_time(read.deadline) > delay {
+                    self.context.environment.sleep(delay).await;
+                    _ = self.source.refresh_files(&missing_keys, read).await;
+                }
+            }
         }
         let read = Read { policy: ReadPolicy { consistency: Consistency::Latest, ..read.policy }, ..read };
         let find_lost = |(file_key, version)| async move {
