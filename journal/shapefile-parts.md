@@ -35,8 +35,9 @@ The invariant of transactions is unchanged: *a primary is decided only if its in
 - An acceptor casts a fast vote for the primary only after one for each prerequisite, in the same generation. The 4 votes that decide the primary imply 4 for each of those.
 - Two fast votes can force a record that was never decided. So `select_vote`, through which every recovery goes, first decides the slots of the prerequisites. If one holds another record, the primary had no 4 votes, and is ignored.
 - A prerequisite may already have a successor. Its voters then had the primary's slot as a head, so one more quorum read shows that the slot is decided.
+- A prerequisite is named by its request ID too. The first code matched a guard by its slots and writer. Reading it again showed that a later call's guard could then revive the delayed primary of a refused call.
 
-The simulator checks the invariant at each decision. The mutations `vote-before-prerequisites`, `complete-vote-without-prerequisites` and `follow-open-guard` each failed their scenario.
+The simulator checks the invariant at each decision. The mutations `vote-before-prerequisites`, `complete-vote-without-prerequisites`, `ignore-intent-of-batch` and `follow-open-guard` each failed their scenario.
 
 ## Why a batch has the `.shp` as its primary
 

@@ -53,6 +53,17 @@ pub const MAX_INTENT_DEPTH: u8 = 32;
 /// The most [`Record::prerequisites`] of one record.
 pub const MAX_PREREQUISITES: usize = 12;
 
+/// Names an intent or a guard that was proposed together with its primary record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Prerequisite {
+    /// Its log.
+    pub file_key: FileKey,
+    /// Its slot.
+    pub slot: Slot,
+    /// Its [`Record::request_id`]. The guard of a later call may name the same primary slot.
+    pub request_id: RequestId,
+}
+
 /// Names the entry that creates the directory of a parent intent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ParentLink {
@@ -173,9 +184,9 @@ pub struct Record {
     pub expiry: Option<Expiry>,
     /// Who may attest the path through this log.
     pub link: LinkState,
-    /// The slots of the intents and guards that were proposed together with this primary record, all in its directory.
+    /// The intents and guards that were proposed together with this primary record, all in its directory.
     /// It is decided only if each of them is. See [`Record::is_prerequisite_of`].
-    pub prerequisites: Vec<(FileKey, Slot)>,
+    pub prerequisites: Vec<Prerequisite>,
     /// The roster against which role, signature and receipts are checked.
     pub roster_version: RosterVersion,
     /// The newest key version in that roster.
@@ -300,9 +311,10 @@ impl Record {
 
     /// Returns whether this is the intent or the guard that `primary` expects in this slot.
     pub fn is_prerequisite_of(&self, primary: &Record) -> bool {
-        self.get_file_key().is_some_and(|file_key| primary.prerequisites.contains(&(file_key, self.slot)))
+        let Self { slot, request_id, .. } = *self;
+        self.get_file_key()
+            .is_some_and(|file_key| primary.prerequisites.contains(&Prerequisite { file_key, slot, request_id }))
             && self.get_primary_position() == primary.get_file_key().zip(Some(primary.slot))
-            && self.writer == primary.writer
             && self.get_intent().is_none_or(|intent| intent.is_committed_by(primary))
     }
 

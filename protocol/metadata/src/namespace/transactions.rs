@@ -20,9 +20,9 @@ use futures::{FutureExt, TryFutureExt};
 use meshdrive_consensus::paxos::{Commit, CommitRequest, Committed, Draft, QueueWait, Step};
 use meshdrive_core::content::Content;
 use meshdrive_core::entry::{Entry, Transaction};
-use meshdrive_core::ids::{FileKey, RequestId, Signature, Slot, TransactionId};
+use meshdrive_core::ids::{FileKey, RequestId, Signature, TransactionId};
 use meshdrive_core::interface::{DriveError, DriveResult, VersionInfo};
-use meshdrive_core::record::{Intent, LogId, MAX_PREREQUISITES};
+use meshdrive_core::record::{Intent, LogId, MAX_PREREQUISITES, Prerequisite};
 
 use crate::namespace::pacing::MAX_UNPACED_COUNT;
 use crate::namespace::quotas::compute_growth;
@@ -90,7 +90,7 @@ impl AttemptError {
 /// The next version of one log, and the receipts that are collected beside its commit.
 pub(super) type Change = (NewVersion, BoxFuture<'static, Option<Content>>);
 /// Takes the log and the slot in which an intent or a guard is proposed.
-type PositionSender = oneshot::Sender<(FileKey, Slot)>;
+type PositionSender = oneshot::Sender<Prerequisite>;
 /// The commits of all intents and guards of one attempt.
 type SharedIntents<'a> = Shared<BoxFuture<'a, Result<Vec<Committed>, AttemptError>>>;
 
@@ -489,7 +489,9 @@ impl Part<'_> {
             let draft = state.and_then(|state| {
                 let (mut entries, receipts) = self.seal_entries(&state, request_id)?;
                 let fast_sender = sender.take().filter(|_| state.fast_voters.is_some());
-                fast_sender.map(|sender| sender.send((state.file_key, state.head_slot + 1)));
+                let (file_key, slot) = (state.file_key, state.head_slot + 1);
+                let request_id = if self.is_call { request_id.derive_intent_id() } else { request_id };
+                fast_sender.map(|sender| sender.send(Prerequisite { file_key, slot, request_id }));
                 Ok(match entries.pop().map(|entry| Box::new(Intent { primary, primary_slot, entry, parent: None })) {
                     Some(intent) if self.is_call => Draft::RequestIntent { intent, receipts },
                     Some(intent) => Draft::Intent { intent, receipts },
@@ -503,7 +505,7 @@ impl Part<'_> {
     /// Commits the primary record. Only its first fast proposal, which has `prerequisites`, may precede `intents`.
     async fn commit_primary(
         &self,
-        mut prerequisites: Vec<(FileKey, Slot)>,
+        mut prerequisites: Vec<Prerequisite>,
         intents: &SharedIntents<'_>,
     ) -> Result<Committed, AttemptError> {
         let (request_id, mut has_proposed) = (self.write.request_id, false);

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 use meshdrive_core::certificate::IncarnationVector;
 use meshdrive_core::ids::{Ballot, Generation, PeerId, ShardId, Signature, Slot};
-use meshdrive_core::record::{LogId, Record, SignedRecord};
+use meshdrive_core::record::{LogId, Prerequisite, Record, SignedRecord};
 
 use super::{CheckResult, Model, ensure};
 
@@ -240,7 +240,7 @@ impl Model {
 
     /// Counts the fast votes for the undecided prerequisites of `primary`. They are synced, but may not have been sent.
     fn add_prerequisite_votes(&mut self, ballot: Ballot, primary: &SignedRecord, voter: &Responder) -> CheckResult {
-        for &(file_key, slot) in &primary.prerequisites {
+        for &Prerequisite { file_key, slot, .. } in &primary.prerequisites {
             let log = self.logs.get(&LogId::File(file_key)).filter(|log| !log.decisions.contains_key(&slot));
             let mut records = log.into_iter().flat_map(|log| &log.fast_prerequisites).rev();
             if let Some(record) =

@@ -7,7 +7,7 @@ use meshdrive_core::codec::decode;
 use meshdrive_core::content::REPLICA_COUNT;
 use meshdrive_core::entry::{Entry, EntryKind};
 use meshdrive_core::ids::{DirectoryId, FileKey, LeaseEpoch, RecordHash, RequestId, Version};
-use meshdrive_core::record::{Intent, LogId, ParentLink, Record, RecordKind, SignedRecord};
+use meshdrive_core::record::{Intent, LogId, ParentLink, Prerequisite, Record, RecordKind, SignedRecord};
 use meshdrive_roster::RosterChange;
 
 use super::{CheckResult, Model, ensure};
@@ -130,7 +130,7 @@ impl Model {
     /// Checks that the prerequisites of `record` are heads, and that the slot is decided which a guard before it names.
     fn check_prerequisites(&mut self, record: &Record, previous: Option<&Record>) -> CheckResult {
         let Record { log, slot, .. } = *record;
-        for &(file_key, _) in &record.prerequisites {
+        for &Prerequisite { file_key, .. } in &record.prerequisites {
             let head = self.logs.get(&LogId::File(file_key)).and_then(|log| log.get_head());
             let is_decided = head.is_some_and(|head| head.is_prerequisite_of(record));
             ensure!(is_decided, TransactionsAreAtomic, "slot {slot} of {log:?} lacks its prerequisite in {file_key:?}");

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use meshdrive_core::environment::wait_until;
 use meshdrive_core::ids::{FileKey, ShardId, Slot};
-use meshdrive_core::record::{LogId, Record, RecordKind};
+use meshdrive_core::record::{LogId, Prerequisite, Record, RecordKind};
 
 use super::Acceptor;
 use crate::paxos::client::STEP_TIMEOUT;
@@ -21,7 +21,7 @@ impl Acceptor {
     /// Returns whether this acceptor has each prerequisite of `vote` as its head, or has voted for it at the same ballot.
     pub(super) async fn wait_for_prerequisites(&self, shard: ShardId, vote: &Vote) -> bool {
         let primary = &vote.proposal.record;
-        for &(file_key, slot) in &primary.prerequisites {
+        for &Prerequisite { file_key, slot, .. } in &primary.prerequisites {
             let find_result = || {
                 let (log, (state, _)) = (LogId::File(file_key), self.lock_shard(shard));
                 if let Some(head) = self.logs.get_head(log).filter(|head| head.slot >= slot) {

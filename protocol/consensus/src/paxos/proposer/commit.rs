@@ -12,9 +12,9 @@ use futures::{StreamExt, stream};
 use meshdrive_core::certificate::CertifiedRecord;
 use meshdrive_core::entry::Entry;
 use meshdrive_core::environment::{MonotonicTime, wait_until};
-use meshdrive_core::ids::{FileKey, KeyVersion, RequestId, RosterVersion, Slot, Version};
+use meshdrive_core::ids::{KeyVersion, RequestId, RosterVersion, Slot, Version};
 use meshdrive_core::link::LinkClaim;
-use meshdrive_core::record::{LogId, SignedRecord};
+use meshdrive_core::record::{LogId, Prerequisite, SignedRecord};
 
 use self::fast_attempt::MAX_FAST_ATTEMPTS;
 use super::Proposer;
@@ -138,7 +138,7 @@ pub struct Commit<'a> {
     is_contended: bool,
     links: Vec<LinkClaim>,
     /// See [`Self::set_prerequisites`].
-    prerequisites: Vec<(FileKey, Slot)>,
+    prerequisites: Vec<Prerequisite>,
     /// See [`Self::get_attested_slot`].
     attested_slot: Option<Slot>,
     /// See [`Self::get_observed_bounds`].

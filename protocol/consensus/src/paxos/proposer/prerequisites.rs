@@ -7,8 +7,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, try_join_all};
-use meshdrive_core::ids::{FileKey, Slot};
-use meshdrive_core::record::{LogId, Record};
+use meshdrive_core::record::{LogId, Prerequisite, Record};
 
 use super::Proposer;
 use crate::paxos::messages::Rejection;
@@ -23,7 +22,7 @@ impl Proposer {
         primary: &'a Record,
         timeout: Duration,
     ) -> BoxFuture<'a, Result<bool, Rejection>> {
-        let decide_prerequisite = move |&(file_key, slot): &(FileKey, Slot)| async move {
+        let decide_prerequisite = move |&Prerequisite { file_key, slot, .. }: &Prerequisite| async move {
             let (log, retry) = (LogId::File(file_key), &mut Retry::new(&self.environment, &self.metrics, timeout));
             if self.reader.is_slot_open(log, slot, retry).await? {
                 self.decide_slot(log, slot, retry).await?;

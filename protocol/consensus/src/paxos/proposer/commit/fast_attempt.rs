@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use futures::future::{Either, maybe_done, select};
 use meshdrive_core::entry::Entry;
-use meshdrive_core::ids::{Ballot, FileKey, Slot};
+use meshdrive_core::ids::Ballot;
+use meshdrive_core::record::Prerequisite;
 
 use super::{Basis, Commit, Failure, State};
 use crate::paxos::messages::Proposal;
@@ -26,7 +27,7 @@ impl<'a> Commit<'a> {
 
     /// Makes the next fast proposal depend on the undecided intents and guards in `prerequisites`. Before any other
     /// draft, the caller waits for their decisions.
-    pub fn set_prerequisites(&mut self, prerequisites: Vec<(FileKey, Slot)>) {
+    pub fn set_prerequisites(&mut self, prerequisites: Vec<Prerequisite>) {
         self.prerequisites = prerequisites;
     }
 
