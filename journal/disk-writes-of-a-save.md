@@ -49,3 +49,8 @@ The cost is up to one more sync a second, and a start after a crash replays abou
 ## What remains
 
 The 30 bytes for each saved byte are mostly **one cached copy at each of 30 sites**. Those writes are sequential, and nobody syncs them. The budget for pushes bounds them at 32 MB/s for a site.
+
+## A test that relied on the old delay
+
+`server_whose_index_hides_heads_restarts_itself_and_keeps_its_replicas` failed once after this change. It killed a server 1.5 s after its last save and then deleted heads from SQLite, but they may have been only in the redo log, so nothing was damaged.
+It now stops the server with SIGTERM, which commits every row. Its assertions are unchanged.

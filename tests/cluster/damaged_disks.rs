@@ -33,10 +33,9 @@ async fn wait_for_complete_pin(peer: &Peer, is_complete: bool) -> Result<()> {
 }
 
 /// Stops `peer`, and moves all its rows into the database file.
-async fn stop_and_checkpoint(peer: &Peer) -> Result<rusqlite::Connection> {
-    // Rows reach SQLite a second after they were written.
-    tokio::time::sleep(std::time::Duration::from_millis(1500)).await;
-    peer.kill()?;
+fn stop_and_checkpoint(peer: &Peer) -> Result<rusqlite::Connection> {
+    // A killed peer can have the rows of its last 15 s only in the redo log.
+    peer.terminate()?;
     let database = rusqlite::Connection::open(peer.get_state_directory().join("metadata.sqlite"))?;
     database.query_one("PRAGMA wal_checkpoint(TRUNCATE)", (), |_| Ok(()))?;
     Ok(database)
@@ -51,7 +50,7 @@ async fn server_whose_index_hides_heads_restarts_itself_and_keeps_its_replicas()
     let server = &fleet.peers[0];
     let stored_bytes = server.client.get_status().await?.extra["stored_bytes"].as_u64();
     // With the second index out of the schema, the deletion reaches only the table and its own index.
-    let database = stop_and_checkpoint(server).await?;
+    let database = stop_and_checkpoint(server)?;
     database.execute_batch(
         "PRAGMA writable_schema = ON; CREATE TEMP TABLE saved AS SELECT * FROM sqlite_schema WHERE name = 'checksums';
          DELETE FROM sqlite_schema WHERE name = 'checksums'; PRAGMA writable_schema = RESET;
@@ -83,7 +82,7 @@ async fn laptop_with_a_corrupt_database_keeps_its_pins_and_shows_nothing_until_i
     writer.create("job/file", generate_bytes(LARGE_FILE_BYTES)).await?;
     client.add_pin("job").await?;
     wait_for_complete_pin(laptop, true).await?;
-    drop(stop_and_checkpoint(laptop).await?);
+    drop(stop_and_checkpoint(laptop)?);
     fleet.kill_all()?;
     invert_bytes(&laptop.get_state_directory().join("metadata.sqlite"), 0..4096)?;
 
@@ -193,7 +192,7 @@ async fn hole_in_a_restored_pack_is_found_before_the_status_is_clean() -> Result
     // The start verifies the packs, and records that.
     fleet.start_all().await?;
     wait_for_checked_replicas(holder).await?;
-    drop(stop_and_checkpoint(holder).await?);
+    drop(stop_and_checkpoint(holder)?);
     for path in list_packs(holder) {
         let mut bytes = fs::read(&path)?;
         bytes.iter_mut().skip(20_000).take(4096).for_each(|byte| *byte = 0);
