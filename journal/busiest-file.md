@@ -45,6 +45,38 @@ With 2 acceptors down every vote is needed, so each stale write's ballot can pre
 A stale write reads instead of taking a ballot **if the head is classic, or a ballot of its own was rejected**. That is A under contention and faults, and unchanged for a lone stale save after a fast
 commit. C and fewer fast attempts were not kept: they undo what [4 fast attempts](lost-slots.md) gained for a few overlapping saves.
 
-Appends to the busiest files are about 3% of the office load, so **they set its p99 at the target, on any hardware: 0.6 to 1.2 s**. With 2 acceptors down and 180 ms of jitter some still time out; that
-test is expected to fail. The remedy would be to send every write of a contended file to its batcher, overwrites included, which refuses stale ones without a slot and keeps its ballot between batches.
-That would take about 3 round trips. It was not built.
+With 2 acceptors down and 180 ms of jitter, some saves still timed out. I guessed that the remedy was to send every write of a contended file to its batcher, overwrites included.
+
+## Contended logs
+
+That guess was wrong: the overwrites were harmless. **The one long append a second filled the log**, since under those faults its turn takes about a second. These runs of 30 s have seed 1, and give the time
+of the save alone, in round trips of 60 ms. [hot-file-appends.md](hot-file-appends.md#crowds) describes the acceptors' refusal.
+
+| With 2 acceptors down and 180 ms of jitter | Failed saves of 1,200 | A short append, p50 / last |
+| --- | --- | --- |
+| 6a77c4d9 | 131 | 58 / 196 |
+| Acceptors refuse competing appends | 124 | 66 / 153 |
+| Appends of up to 1 MiB are forwarded, instead of 256 KiB | 0 | 52 / 87 |
+| Both | 0 | 45 / 73 |
+
+Seeds 2 and 3 had no failure either, nor did runs with deletions or with overwrites alone. A long append is forwarded only from an idle, fast uplink, and if another peer has just saved the file. Otherwise it keeps
+the ordinary route, which has admission and waits for its upload. So **a steady stream of appends over 1 MiB can still fill a log**, and those then time out instead of getting `overloaded`.
+
+### Whom the acceptors count and refuse
+
+703aa4ba counted every writer of a slot, and also refused a ballot with a stale base, whose writer then read a quorum. Without faults, as p50 / p99 of short appends:
+
+| Variant | 4 saves a second | 16 | 40 | A refusal, with 40 overwrites a second alone |
+| --- | --- | --- | --- | --- |
+| No refusals, and no long appends forwarded | 1.0 / 3.0 | 1.7 / 13.1 | 7.2 / over 14 | 1.9 / 5.3 |
+| 703aa4ba | 1.0 / 5.4 | 5.1 / 8.8 | 5.2 / 7.8 | 3.9 / 7.9 |
+| Only appends are counted and refused, and a batch of 4 marks the log | 1.0 / 3.0 | 1.9 / 13.2 | 5.4 / 13.7 | 1.9 / 5.3 |
+| **The same with a batch of 2, as kept** | 1.0 / 2.0 | 1.8 / 12.7 | 5.3 / 12.1 | Not run |
+
+The runs took 30 to 500 s, so compare the p99 only roughly; the last two rows both have 2.0 in the same 300 s. Refusing stale ballots gained nothing under faults, and doubled the time of a refusal. Counting overwrites
+shortens the tail at the highest rate, but triples the median at 16 a second and lengthens the tail at 4, which is the rate that the drive is for. Overwrites that compete for one slot are all stale after it, so
+they are no queue.
+
+At 4 a second, 90% of the busiest file's appends take at most 1.7 round trips. One that overlaps another save takes 2 to 4.5, which misses a goal of 130 ms for those saves, but they are about 2 in 1,000 of the drive's.
+
+With laptops 700 ms from every server and 10 saves a second, 6 of 80 short appends ended as `outcome_unknown` before, and none does now. The slowest still takes 9 s, and long appends up to 13 s.

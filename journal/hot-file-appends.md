@@ -73,7 +73,31 @@ On 2,400 peers, 600 laptops appended to one file at once, and 486 got `outcome_u
 The figures are the simulator's: 10 servers at 10 sites, 60 ms apart, and 600 laptops that append 100 bytes each. Its peers compute in no time and its links have no rate, so it shows the round trips and
 the requests of the failure, but not the failure itself.
 
-| Version | Saved after, round trips: p50 / p90 / last | Requests | MB |
+| Change, alone unless it says otherwise | Saved after, round trips: p50 / p90 / last | Requests | MB |
 | --- | --- | --- | --- |
 | 6a77c4d9 | 24.2 / 34.3 / 36.9 | 92,157 | 67 |
-| Acceptors report contention, 128 appends a slot, and paths are read beside the Prepare | 13.2 / 18.2 / 18.2 | 42,595 | 45 |
+| A. Acceptors refuse the appends of a crowd in the first round trip | 17.7 / 27.8 / 30.4 | 42,945 | 36 |
+| B. 128 appends a slot instead of 64 | 19.7 / 24.7 / 24.7 | 91,850 | 75 |
+| **A and B, as kept** | **13.2 / 18.2 / 18.2** | **42,595** | **45** |
+| A, and 256 appends a slot | 10.6 / 13.1 / 13.2 | 42,499 | 62 |
+| With idempotency keys, whose paths the batcher reads: A and B | 14.6 / 20.7 / 20.7 | 42,665 | 45 |
+| The same, with that read beside the Prepare, as kept | 13.1 / 18.2 / 18.2 | 42,626 | 45 |
+
+Each author gets the whole record as its proof, so the batcher's replies grow with the batch: 11 MB at 64, 20 MB at 128 and about 38 MB at 256. The simulator sends those in no time. At 1 Gbit/s the last step
+would lose half of its gain, and on a slower link all of it, so 128 was kept.
+
+What remains of the 18 round trips is about 3 before the first batch, and 2.5 for each of 6 batches, of which the first is nearly empty. A batch could keep its ballot and build on its predecessor's
+proposal, for about 1 round trip each. That is a new commit rule, and was not built. Each laptop still sends its content to 5 acceptors once: none can know of the crowd earlier without slowing a lone append.
+
+On real processes, 240 laptops of a development build on one machine at a load average over 100 saved all appends of 6 rounds, with 78 to 100 requests for each.
+
+With laptops 700 ms from every server, 60 simultaneous appends take 3.8 s instead of 7.2 s.
+
+| Option | Why not |
+| --- | --- |
+| Forward after the first lost slot | 2 or 3 overlapping appends take 2 or 3 round trips directly, and at least 4 through a batcher. A writer cannot tell them from a crowd. |
+| A shorter timer | It would send lone appends to the batcher whenever servers are slow. |
+| Count a new head from the batcher as its progress | An author whose own request was lost would wait until its deadline. It asks the batcher about its own append instead. |
+
+In a closed volume the batcher is the last writer. If that wrote long ago it may be offline, and a log that refuses everybody would get no new one. Such appends therefore compete directly for 6 round trips, as before.
+This is a precaution from reading the code: `simultaneous_appends_do_not_wait_for_a_last_writer_that_has_left` has only 6 writers, and passes without it.

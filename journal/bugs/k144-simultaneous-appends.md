@@ -5,7 +5,7 @@
 **Cause.** No writer can see a crowd, so each first competed directly for 6 *estimated* round trips, with up to 4 fast attempts that each sent the content to 5 acceptors. Batches then had 64 appends
 and took 3 round trips. An author replaced a batcher that had saved none of its *own* appends for a third of the timeout, so two servers batched the same appends.
 
-**Fix.** The acceptors, which see all writers, refuse forwardable appends at a contended log in the first round trip (`acceptor/contention.rs`). Its callers are `handle_fast_accept`, `handle_prepare` and the
+**Fix.** The acceptors, which see all appenders, refuse forwardable appends at a contended log in the first round trip (`acceptor/contention.rs`). Its callers are `handle_fast_accept`, `handle_prepare` and the
 wait for an exclusive period. Only an append's first attempt can be refused, so one that the batcher declines always gets its turn. A batch has 128 appends, and its paths are read beside its Prepare.
 Before an author replaces a batcher, it asks whether its append is queued and when that queue last saved a batch. [hot-file-appends.md](../hot-file-appends.md#crowds) has the options and each change's gain.
 

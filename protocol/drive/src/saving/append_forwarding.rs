@@ -116,7 +116,11 @@ impl FileSaver {
             let may_forward = has_current_key && has_quota;
             if !may_forward || !self.is_hot(write.get_file_key(), &head) {
                 // Only this attempt can be refused for contention, so an append that the batcher declines gets its turn.
-                let on_contention = has_quota && self.choose_batcher(write.get_file_key()).is_some();
+                // A laptop that wrote the head long ago may be offline, and only a direct commit replaces it as the batcher.
+                let is_present = |batcher| {
+                    self.roster.get_topology().is_server(batcher) || self.is_saved_within(&head, CONTENTION_PERIOD)
+                };
+                let on_contention = has_quota && self.choose_batcher(write.get_file_key()).is_some_and(is_present);
                 let exit_rule = ExitRule { on_contention, on_delay: may_forward };
                 match self.append_directly(write, head, &body, exit_rule, get_remaining_time()?).await? {
                     DirectCommit::Saved(info) => return Ok(*info),

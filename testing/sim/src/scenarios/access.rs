@@ -312,6 +312,28 @@ fn laptop_batches_the_appends_to_a_hot_file() -> DriveResult<()> {
 }
 
 #[test]
+fn simultaneous_appends_do_not_wait_for_a_last_writer_that_has_left() -> DriveResult<()> {
+    const APPEND_COUNT: usize = 300;
+    let (office, writers) = (Office::start(1), Vec::from_iter((SERVER_COUNT..SERVER_COUNT + LAPTOP_COUNT).map(PeerId)));
+    office.create_volume("hr", false, &Vec::from_iter(writers.iter().map(|&writer| (writer, Write))));
+    office.append_text(ALICE, "hr/log", "x")?;
+    office.simulation.run_for(DEFAULT_TIMEOUT);
+    office.simulation.pause_peer(ALICE);
+    let append = async |&writer: &PeerId| {
+        let (services, body) = (office.get_peer(writer), Bytes::from("x").into());
+        services.write_file(&parse_path("hr/log"), WriteMode::Append, body, WriteOptions::default()).await
+    };
+    let appends = writers.iter().filter(|&&writer| writer != ALICE).cycle().take(APPEND_COUNT).map(append);
+    let start_time = office.simulation.get_time();
+    office.simulation.block_on(join_all(appends)).into_iter().try_for_each(|result| result.map(drop))?;
+    let duration = office.simulation.get_time() - start_time;
+    assert!(duration < ROUND_TRIP * 50, "the slowest append takes {duration:?}");
+    assert_eq!(office.read_text(BOB, "hr/log")?.len(), APPEND_COUNT + 1);
+    office.assert_no_violation();
+    Ok(())
+}
+
+#[test]
 fn writer_recovers_its_orphan() -> DriveResult<()> {
     for is_name_taken in [false, true] {
         let office = Office::start(1);

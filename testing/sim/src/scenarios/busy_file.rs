@@ -17,6 +17,7 @@ enum SaveKind {
     Overwrite,
     ShortAppend,
     LongAppend,
+    Deletion,
 }
 
 struct BusyFile {
@@ -53,7 +54,9 @@ impl BusyFile {
 
     async fn save_file(&self, kind: SaveKind) -> DriveResult<VersionInfo> {
         let (mode, length, base_etag) = match kind {
-            SaveKind::Overwrite => (WriteMode::Replace, 10_000, self.newest.lock().as_ref().map(|it| it.etag)),
+            SaveKind::Overwrite | SaveKind::Deletion => {
+                (WriteMode::Replace, 10_000, self.newest.lock().as_ref().map(|it| it.etag))
+            }
             SaveKind::ShortAppend => (WriteMode::Append, 10_000, None),
             SaveKind::LongAppend => (WriteMode::Append, 400_000, None),
         };
@@ -62,7 +65,10 @@ impl BusyFile {
             self.cluster.get_services(self.choose_laptop()).unwrap(),
             WriteOptions { base_etag, ..Default::default() },
         );
-        let saved = writer.write_file(&parse_path(PATH), mode, body.into(), options).await?;
+        let saved = match kind {
+            SaveKind::Deletion => writer.namespace.delete_file(&parse_path(PATH), options).await?,
+            _ => writer.write_file(&parse_path(PATH), mode, body.into(), options).await?,
+        };
         let mut newest = self.newest.lock();
         newest.take_if(|newest| newest.version < saved.version);
         newest.get_or_insert_with(|| saved.clone());
@@ -178,6 +184,23 @@ fn simultaneous_appends_over_geostationary_links_are_saved_within_their_timeout(
     let file = BusyFile::start(1);
     file.set_laptop_latency(Duration::from_millis(350));
     file.append_from_all_laptops(PATH);
+}
+
+#[test]
+fn busy_file_takes_appends_between_its_deletions() {
+    let file = BusyFile::start(1);
+    let kinds = [SaveKind::ShortAppend, SaveKind::Overwrite, SaveKind::Deletion];
+    let saves = kinds.into_iter().cycle().take(600).map(async |kind| {
+        file.simulation.sleep(file.simulation.generate_range(Duration::ZERO..Duration::from_secs(30))).await;
+        match file.save_file(kind).await {
+            Err(DriveError::StaleVersion(_) | DriveError::NotFound { .. }) if kind != SaveKind::ShortAppend => None,
+            result => Some(result.unwrap()),
+        }
+    });
+    let versions = Vec::from_iter(file.simulation.block_on(join_all(saves)).into_iter().flatten());
+    assert!(versions.iter().any(|version| version.deleted));
+    assert_eq!(file.newest.lock().as_ref().unwrap().version, 1 + versions.len() as u64);
+    assert_eq!(file.cluster.checker.take_results().0, None);
 }
 
 #[test]

@@ -11,7 +11,7 @@ use meshdrive_core::environment::wait_until;
 use meshdrive_core::ids::{PeerId, RequestId, Slot};
 use meshdrive_core::record::{LogId, SignedRecord};
 
-use super::{Acceptor, AdmittedShard, ShardState};
+use super::{Acceptor, AdmittedShard};
 use crate::paxos::history::list_request_ids;
 use crate::paxos::interface::MAX_EXCLUSIVE_DURATION;
 use crate::paxos::logs::{get_record, get_slot};
@@ -71,28 +71,6 @@ impl Acceptor {
         Ok((incarnations, view))
     }
 
-    /// Counts `sender` as a writer of the log, and refuses `request` if that log is contended and it has another route.
-    pub(super) fn check_contention(&self, sender: PeerId, request: &Envelope<Prepare>) -> Result<(), Rejection> {
-        let (mut state, _) = self.lock_shard(request.shard);
-        let head_slot = self.logs.get_head_slot(request.body.read.log);
-        state.contention.record_request(sender, &request.body, head_slot, self.environment.get_time());
-        self.refuse_if_contended(&state, &request.body)
-    }
-
-    /// An append can be forwarded, and a quorum read can refuse a stale write. Their ballots would preempt the others.
-    fn refuse_if_contended(&self, state: &ShardState, request: &Prepare) -> Result<(), Rejection> {
-        let log = request.read.log;
-        let is_stale = || {
-            let versions = request.base_version.zip(self.logs.get_head(log).map(|head| head.get_version()));
-            !request.needs_exclusive_period && versions.is_some_and(|(base, newest)| (1..newest).contains(&base))
-        };
-        match state.contention.is_contended(log, self.environment.get_time()) && (request.is_forwardable || is_stale())
-        {
-            true => Err(Rejection::Contended),
-            false => Ok(()),
-        }
-    }
-
     async fn wait_for_exclusive_period(&self, request: &Envelope<Prepare>) -> Outcome<LogView> {
         loop {
             let (listener, timeout) = self.watch_queue(request)?;
@@ -106,7 +84,7 @@ impl Acceptor {
 
     fn watch_queue(&self, request: &Envelope<Prepare>) -> Result<(EventListener, Duration), Rejection> {
         let (state, _) = self.lock_shard(request.shard);
-        self.refuse_if_contended(&state, &request.body)?;
+        state.contention.check_request(&request.body, self.environment.get_time())?;
         let (listener, exclusive_deadline) = state
             .promises
             .watch_queue(request.body.read.log, request.body.ballot)

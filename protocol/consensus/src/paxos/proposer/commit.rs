@@ -77,7 +77,6 @@ impl Proposer {
             is_parent_intent: false,
             is_slot_fixed: false,
             is_forwardable: queue_wait == QueueWait::UnlessContended,
-            is_contended: false,
             links: Vec::new(),
             prerequisites: Vec::new(),
             attested_slot: None,
@@ -134,8 +133,6 @@ pub struct Commit<'a> {
     is_slot_fixed: bool,
     /// Whether the commit ends after [`Rejection::Contended`].
     is_forwardable: bool,
-    /// Whether the last attempt has had that rejection.
-    is_contended: bool,
     links: Vec<LinkClaim>,
     /// See [`Self::set_prerequisites`].
     prerequisites: Vec<Prerequisite>,
@@ -323,9 +320,8 @@ impl<'a> Commit<'a> {
 
     /// Returns an error if the commit ends without a record.
     async fn handle_failure(&mut self, failure: Failure) -> Result<(), ConsensusError> {
-        self.is_contended = matches!(failure, Failure::Rejected(Rejection::Contended));
         let error = match failure {
-            _ if self.is_contended && self.is_forwardable => return Err(ConsensusError::Contended),
+            Failure::Rejected(Rejection::Contended) if self.is_forwardable => return Err(ConsensusError::Contended),
             Failure::Refused(error) => error,
             Failure::Rejected(rejection) => match self.retry.wait_after(rejection).await {
                 Ok(()) => return Ok(()),

@@ -16,17 +16,16 @@ impl Commit<'_> {
         }
     }
 
-    /// Returns whether this peer or an acceptor has a head after the base, and other writers probably compete for ballots.
+    /// Returns whether this peer's head is later than the base, and other writers probably compete for ballots.
     ///
     /// Most saves of a busy file are stale, and their ballots would preempt the others. Otherwise a Prepare is faster than
     /// a read, since it also attests the path.
     pub(super) fn is_stale_in_contention(&self) -> bool {
-        self.is_contended && self.base_version.is_some()
-            || self.proposer.logs.get_head(self.request.log).is_some_and(|head| {
-                self.base_version.is_some_and(|version| (1..head.get_version()).contains(&version))
-                    && self.open_slot <= Some(head.slot)
-                    && (!head.ballot.is_fast() || self.retry.failure_count > 0)
-            })
+        self.proposer.logs.get_head(self.request.log).is_some_and(|head| {
+            self.base_version.is_some_and(|version| (1..head.get_version()).contains(&version))
+                && self.open_slot <= Some(head.slot)
+                && (!head.ballot.is_fast() || self.retry.failure_count > 0)
+        })
     }
 
     /// Begins a build that the caller is expected to refuse. Returns `None` if the request is decided.
