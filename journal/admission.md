@@ -61,3 +61,7 @@ On real processes, with a debug build without the last change, on a shared host 
 | Samples above the transport's smoothed round trip | It includes up to 250 ms of the queue, and after an overload up to 1.6 s more. By reading, not measured apart. |
 | Keeping the reports of suspects | Half of all saves had a Prepare for 6 s after the onset: 2,777 requests, and 115 without the reports. |
 | Telling a site only after 3 samples above 250 ms, with 10 retries in each peer's bucket | 120 laptops with 3 saves a second each built a backlog of 20 s. With 100 ms and 1 retry it is 2.5 s. Stalled writes and late servers began to count in the same step. |
+
+With the last change, 300 a second for 20 s saved 1,322 and refused the rest, within 1.5 s, and a `put -r` of 150 files on one of those laptops completed. But for 7 s only 6 to 17
+a second were saved, against over 100 at other times, and 4 of the light user's 23 saves were refused. The host's load average rose to 225 in that run. Delays that the drive does not cause
+shrink the permits to their minimum too, which may explain it. It was not repeated on a quiet host.
