@@ -64,4 +64,4 @@ On real processes, with a debug build without the last change, on a shared host 
 
 With the last change, 300 a second for 20 s saved 1,322 and refused the rest, within 1.5 s, and a `put -r` of 150 files on one of those laptops completed. But for 7 s only 6 to 17
 a second were saved, against over 100 at other times, and 4 of the light user's 23 saves were refused. The host's load average rose to 225 in that run. Delays that the drive does not cause
-shrink the permits to their minimum too, which may explain it. It was not repeated on a quiet host.
+shrink the permits to their minimum too, which may explain it. A second run, at a load average of 240, saved about 40 a second after its onset, and the light user took 171 to 382 ms (81 when quiet). So 80% of the capacity is not shown on real processes; that needs a quiet host.
