@@ -274,7 +274,7 @@ impl MetadataReader {
         }
         self.context.check_acceptors(shard, read).await?;
         if read.is_latest() {
-            let latest = consensus.reader.read_latest(log, environment.get_remaining_time(read.deadline)).await;
+            let latest = consensus.reader.read_latest_entry(log, environment.get_remaining_time(read.deadline)).await;
             latest.map_err(|error| ReadError::Unavailable(error.to_string()))?;
             self.source.record_quorum_access(file_key);
             return Ok(Coverage::Current);

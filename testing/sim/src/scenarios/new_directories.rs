@@ -3,6 +3,9 @@
 use std::collections::BTreeMap;
 
 use meshdrive_consensus::paxos::messages::FastAccept;
+use meshdrive_consensus::paxos::{CommitRequest, Draft, LeaseClaim};
+use meshdrive_core::ids::{RequestId, ShardId};
+use meshdrive_core::link::LinkChange;
 
 use super::*;
 use crate::workload::{Target, Write};
@@ -202,4 +205,51 @@ fn unsettled_intents_add_few_requests_while_restarted_servers_wait() {
         request_count
     });
     assert!(busy_count < idle_count * 3 / 2, "{busy_count} requests, and {idle_count} without intents");
+}
+
+#[test]
+fn save_below_very_many_missing_directories_ends_near_its_timeout_and_a_retry_continues() {
+    let simulation = Simulation::new(1);
+    let (cluster, laptops) = start_laptops(&simulation, 1);
+    let (writer, path) = (cluster.get_services(laptops[0]).unwrap(), parse_path(&("d/".repeat(300) + "f")));
+    let options = WriteOptions { timeout: ROUND_TRIP * 5, ..WriteOptions::default() };
+    let save_file =
+        || simulation.block_on(writer.saver.save_file(&path, WriteMode::Replace, Bytes::new().into(), options.clone()));
+    let (start_time, result) = (simulation.get_time(), save_file());
+    assert!(
+        matches!(&result, Err(DriveError::Unavailable(cause)) if cause.contains("of the path's 300")),
+        "{result:?}"
+    );
+    assert!(simulation.get_time() - start_time < options.timeout + ROUND_TRIP * 2);
+    assert!((0..3).any(|_| save_file().is_ok()));
+    assert_eq!(cluster.checker.take_results().0, None);
+}
+
+#[test]
+fn latest_read_of_a_directory_waits_for_an_undecided_mark_but_not_for_a_grant() {
+    for (change, expected_slot) in [(LinkChange::Mark, 2), (LinkChange::Grant([ShardId(0), ShardId(1)].into()), 1)] {
+        let simulation = Simulation::new(1);
+        let cluster = start_cluster(&simulation);
+        let ([writer, reader], path) =
+            ([LAPTOP, SERVER].map(|peer| cluster.get_services(peer).unwrap()), parse_path("a"));
+        let directory = simulation.block_on(writer.namespace.create_directory(&path, WriteOptions::default())).unwrap();
+        simulation.run_for(DEFAULT_TIMEOUT);
+        // Only the writer has the certificate.
+        let announcements = [Method::ANNOUNCE_RECORDS, Method::UPDATE_PROPOSAL, Method::DECIDED];
+        deliver_only(&simulation, move |message| !announcements.contains(&message.method));
+        let log = LogId::File(directory.file_id.0);
+        let (request_id, batched_request_ids) = (RequestId([1; 16]), Vec::new());
+        let request = CommitRequest {
+            log,
+            request_id,
+            batched_request_ids,
+            claim: LeaseClaim::Unleased,
+            timeout: DEFAULT_TIMEOUT,
+        };
+        let commit = writer.consensus.proposer.commit_with(request, |_| Ok::<_, ()>(Draft::Link(change.clone())));
+        simulation.block_on(commit).unwrap();
+        let policy = ReadPolicy::new(Consistency::Latest, DEFAULT_TIMEOUT);
+        simulation.block_on(reader.namespace.find_version(&path, None, policy)).unwrap();
+        assert_eq!(reader.heads.get_slot(log), expected_slot, "{change:?}");
+    }
 }

@@ -100,6 +100,7 @@ impl Namespace {
     ) -> DriveResult<Option<(Directory, Option<ProposedDirectory>)>> {
         let claimed_path = first_path.filter(|path| path.claims.is_some());
         let (mut parent, mut claims) = (None::<ProposedDirectory>, claimed_path.and_then(|path| path.claims.clone()));
+        let deadline = self.environment.get_time().saturating_add(timeout);
         for (index, name) in target.iterate_names().enumerate().skip(directory.ancestors.len()) {
             let location = self.locate_child(&directory, name)?;
             let options = WriteOptions { timeout, ..WriteOptions::default() };
@@ -127,6 +128,13 @@ impl Namespace {
             let is_deepest = proposal.link.depth > MAX_INTENT_DEPTH;
             if is_deepest && !self.confirm_directory(&proposal, &write.location, timeout).await? {
                 return Ok(None);
+            }
+            let (created_count, total_count) = (index + 1, target.iterate_names().count());
+            // Each record names all its ancestors, so the cost of a path grows with the square of its depth.
+            if is_deepest && created_count < total_count && self.environment.get_time() >= deadline {
+                return Err(DriveError::Unavailable(format!(
+                    "only {created_count} of the path's {total_count} directories were created within the timeout; a retry continues"
+                )));
             }
             (directory, parent) = (proposal.directory.clone(), Some(proposal).filter(|_| !is_deepest));
         }
