@@ -28,6 +28,10 @@ Save-to-read in ms, simulated: 5 servers at 3 sites 60 ms apart, a laptop that s
 | The same as overwrites | 121, 163, 82, 245 | 63, 164, 82, 124 |
 | `.shp`, `.shx`, `.dbf`, `.prj` in a new directory | 61, 325, 182, 224 | 61, 204, 124, 164 |
 
+One run on real processes checked correctness: the office load at 20 saves a second, on 12 peers at 3 emulated sites, with a release build of 9865c5f1. No save failed, and the checker found no violation.
+The host was overloaded, so its times are only a hint: the 52 parts had a median of 137 ms, and overwrites of other files 94 ms. **So the goal of 100 ms is not shown.**
+A commit took 81 ms there instead of 61. A part that waits pays that difference twice, for the `.shp` and for its batch.
+
 ## Why prerequisites are safe
 
 The invariant of transactions is unchanged: *a primary is decided only if its intents are*. So readers, collection and the outcome of an intent need no new rule.
