@@ -19,6 +19,10 @@ supersede them. [docs/design](../docs/design) has the present design. [bugs/](bu
 - [One signature for many votes and records](batch-signatures.md)
 - [Throughput of small saves](commit-throughput.md)
 - [Congestion collapse](overload.md)
+- [Admission of writes by the servers](admission.md)
+- [Split fast votes, and crowds in new directories](split-votes.md)
+- [The messages of a save](messages-of-a-save.md)
+- [The disk writes of a save](disk-writes-of-a-save.md)
 
 ## Paths and transactions
 
@@ -32,10 +36,12 @@ supersede them. [docs/design](../docs/design) has the present design. [bugs/](bu
 - [Mass changes, and undoing one member's work](mass-changes.md)
 - [Databases and shapefiles as units](file-units.md)
 - [The log of a `.shp` orders all parts](shapefile-log.md)
+- [A shapefile's parts in one round trip](shapefile-parts.md)
 
 ## Gossip and reads
 
 - [Gossip, laptop metadata and the readiness gate](gossip.md)
+- [The requests of a watcher](watcher-requests.md)
 - [An import that exceeds a slow site's downlink](head-hints.md)
 - [Sparing slow sites the records that they do not use](deferred-heads.md)
 - [A laptop's heads, a first sync, and an idle slow site](laptop-heads-and-slow-sites.md)

@@ -179,3 +179,41 @@ They spent 95% of their time before the reply, on idle machines.
 | 10 other saves a second beside that | p99 of 8.6 and 10.2 s, against 0.17 s afterwards | |
 
 So the work goes to the waits at one log first (shapefiles, directories, appends), and beside that to the cost of a save and of a watcher, and to admission.
+
+### After: 9865c5f1
+
+It has [parts in one round trip](shapefile-parts.md), [shared directories](split-votes.md), [early forwarding of appends](hot-file-appends.md), [admission](admission.md), and fewer [messages](messages-of-a-save.md), [disk writes](disk-writes-of-a-save.md) and [requests of watchers](watcher-requests.md).
+The loads and seeds were the same, but **the machines were others, and quieter:** the median had 2% of its CPU time stolen, and the worst 13%. Each preload created 240 files at once, and none failed. Of 1,319 office saves, none failed.
+
+| Phase, ms | 50% | 90% | 99% | Last | Tail: 90% to last |
+| --- | --- | --- | --- | --- | --- |
+| Saved | 83 | 136 | 392 | 906 | 770 |
+| Then visible | 9 | 13 | 21 | 35 | 22 |
+| Then read | 6 | 14 | 38 | 86 | 72 |
+| **Save-to-read** | **100** | **158** | **407** | **920** | **762** |
+| Of the 153 shapefile parts | 164 | | 870 | 920 | |
+
+| The 30 machines meanwhile | 50% | 90% | Last |
+| --- | --- | --- | --- |
+| Computing, % of 8 cores | 15 | 18 | 24 |
+| Cores of the 4 servers; the 76 laptops | 0.7; 0.2 | 0.8; 0.2 | 1.1; 0.3 |
+| Disk busy, %; written, MB/s | 6; 4.2 | 10; 5.9 | 14; 6.2 |
+| Sent, MB/s (of 125) | 5.7 | 8.7 | 10.5 |
+| One sync, ms | 1.6 | 3.2 | 14 |
+
+The slowest 1% now take at least 3.6 times the limit. They still wait for each other: 11 of the slowest 14 were appends, of which 10 overlapped another save of their file, and 3 were parts of one shapefile.
+
+| Traffic | 6a77c4d9 | 9865c5f1 | Goal |
+| --- | --- | --- | --- |
+| New files of 64 KiB, p50 / p99 in ms | 105 / 210 | 99 / 126 | No worse |
+| 240 creates below the same 4 missing directories, p99 of the save | 3.3 s | **2.6 s**; in three repeats on the warm fleet 1.8, 1.3 and 1.4 s | 0.4 s |
+| 600 appends to one file | 262 unknown after 10 s | All saved, the last after **2.7 s**; 2.2 s in a repeat | 1.5 s |
+| 500 office saves a second on 400 files, p50 / p99 | 325 / 11,933 ms; 29 failed otherwise | 198 / 1,083 ms; 16 of 6,603 `overloaded` after up to 2.4 s, and no other failure | Saved, stale or `overloaded` |
+| 10 other saves a second beside that, p99 of each 10 s | 685; 8,583; 10,243 ms | **797**; 255; 234 ms, and 105 afterwards | Twice the quiet p99 |
+| All 2,400 peers watch one directory | 32 of 562 failed; P4 broke; machines 72% busy | **18 of 622 failed**; P4 held; 45% busy | None fails |
+| Power fails on all 30 machines during a fault test | Not run; about 90 s at 7a0090e5 | All 2,400 peers were ready **44 s** after their start. The audit of 1,356 versions found no violation. | 20 s |
+
+- **All 18 failed saves of the watchers' run were at one site,** whose machine was 88% busy: its 76 laptops used 4.7 cores, against 2.0 elsewhere. It is not known why they used more.
+  For at least half of the versions, some watcher had no event 5 s after the load. The testbed reports only the last watcher, so this run does not show the delay at the other 29 sites.
+- **The count of requests did not confirm the simulator's fall** from 480 to 274 messages of gossip. A server's median fell from 204 to 168 requests a second in the office load, and from 873 to 602 at 500 saves a second.
+  But the fleet's total for the new files of 64 KiB rose from 612,000 to 720,000 in about 25 s. That fleet's servers also sent 10,000 requests a second between loads, against 2,100, and two of them logged a move of shards. The cause was not found.
