@@ -62,6 +62,16 @@ impl LogSelection {
         self.selected.iter().rev().filter_map(|(&end, row)| Some((end, &row.as_ref()?.entry)))
     }
 
+    /// Returns the end of the segment before the one with `end`, or 0.
+    pub fn find_previous_end(&self, end: Version) -> Version {
+        self.ends.range(..end).next_back().copied().unwrap_or(0)
+    }
+
+    /// Returns the parts on which the selected version of the segment with `end` depends.
+    pub fn list_dependencies(&self, end: Version) -> BTreeSet<(FileKey, Version)> {
+        self.selected.get(&end).into_iter().flatten().flat_map(|row| row.dependencies.clone()).collect()
+    }
+
     /// Returns the tombstone at `end`, if it is not continuable.
     pub fn get_removal(&self, end: Version) -> Option<&Entry> {
         self.undone_removals.get(&end)
@@ -281,6 +291,22 @@ impl Repair {
             Answer { newest, is_complete: stripes == StripeSet::ALL.0, tombstone_versions }
         };
         Some(queries.iter().enumerate().map(merge_replies).collect())
+    }
+
+    /// Returns the newest version of `file_key` below `bound` whose content `servers` have, or `None` if one does not answer.
+    pub(crate) async fn find_complete_version(
+        &self,
+        file_key: FileKey,
+        mut bound: Version,
+        servers: &[PeerId],
+    ) -> Option<Option<Entry>> {
+        loop {
+            let answer = self.fetch_held_versions(&[Query { file_key, end: OPEN_END, bound }], servers).await?.pop()?;
+            match answer.newest {
+                Some(row) if !answer.is_complete => bound = row.entry.version,
+                newest => return Some(newest.map(|row| row.entry)),
+            }
+        }
     }
 
     /// Returns whether no recovery with the copies of `servers` would continue a file from `version` of `file_key`.

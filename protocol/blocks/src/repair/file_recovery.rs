@@ -14,6 +14,7 @@ use meshdrive_core::record::LogId;
 use serde::{Deserialize, Serialize};
 
 use crate::repair::continuable_versions::{OPEN_END, Purpose, Selection};
+use crate::repair::lost_moves::ContinuedVersion;
 use crate::repair::off_site_versions::list_other_parts;
 use crate::repair::{PAGE_LENGTH, Repair};
 
@@ -41,6 +42,7 @@ pub enum RollbackKind {
     /// Its move or deletion is undone, and it gets its name back.
     UndoneRemoval,
     /// Its move or deletion, which is [`Rollback::newest`], is undone. A later file keeps the name, so it becomes a copy.
+    /// If no server has that tombstone, `newest` is a version after it.
     Copy,
 }
 
@@ -51,6 +53,8 @@ pub struct RollbackPage {
     pub directories: BTreeMap<DirectoryId, Vec<FileKey>>,
     /// The rollbacks of each group belong into one transaction.
     pub groups: Vec<Vec<Rollback>>,
+    /// The versions that may follow a move whose tombstone is lost.
+    pub continued_versions: Vec<ContinuedVersion>,
     /// The last examined file, unless none is left.
     pub next_cursor: Option<FileKey>,
 }
@@ -90,7 +94,7 @@ impl Repair {
         self.call_planner(&RestoredVersionRequest(file_key)).await?
     }
 
-    async fn call_planner<R: Request + Sync>(&self, request: &R) -> Result<R::Reply, String> {
+    pub(crate) async fn call_planner<R: Request + Sync>(&self, request: &R) -> Result<R::Reply, String> {
         let server = self.find_nearest_server().ok_or("no server is reachable")?;
         let reply = self.environment.call_while_live(&*self.liveness, server, request, PLAN_TIMEOUT).await;
         reply.map_err(|error| error.to_string())
@@ -117,9 +121,11 @@ impl Repair {
             let mut file_keys = Vec::from_iter(heads.iter().filter_map(|head| head.get_file_key()));
             let Some(&last_key) = file_keys.last() else { continue };
             file_keys.retain(|file_key| !file_key.is_internal());
-            let groups = self.plan_rollbacks(&file_keys).await?;
+            let selection = self.select_for_rollback(&file_keys).await?;
+            let (groups, continued_versions) =
+                (self.group_rollbacks(&selection), self.list_continued_versions(&file_keys, &selection));
             let directories = self.list_moved_directories(&file_keys, &groups);
-            return Ok(RollbackPage { directories, groups, next_cursor: Some(last_key) });
+            return Ok(RollbackPage { directories, groups, continued_versions, next_cursor: Some(last_key) });
         }
         Ok(RollbackPage::default())
     }
@@ -158,7 +164,7 @@ impl Repair {
         RestoredVersionRequest(file_key): RestoredVersionRequest,
     ) -> Result<Option<Entry>, String> {
         self.check_merged(self.roster.get_roster().get_directory_shard(file_key.directory))?;
-        let mut rollbacks = self.plan_rollbacks(&[file_key]).await?.into_iter().flatten();
+        let mut rollbacks = self.group_rollbacks(&self.select_for_rollback(&[file_key]).await?).into_iter().flatten();
         Ok(rollbacks.find(|it| it.file_key == file_key && it.kind != RollbackKind::Copy).and_then(|it| it.restored))
     }
 
@@ -167,13 +173,12 @@ impl Repair {
         is_merged.then_some(()).ok_or_else(|| format!("the servers have not merged their records of shard {shard} yet"))
     }
 
-    async fn plan_rollbacks(&self, file_keys: &[FileKey]) -> Result<Vec<Vec<Rollback>>, String> {
+    async fn select_for_rollback(&self, file_keys: &[FileKey]) -> Result<Selection, String> {
         // A server that is down may have a newer version than the others.
         let servers = Vec::from_iter(self.build_view().servers.keys().copied());
         let positions = file_keys.iter().map(|&file_key| (file_key, Version::MAX));
         let selection = self.select_continuable_versions(positions, &servers, Purpose::Rollback).await;
-        Ok(self
-            .group_rollbacks(&selection.ok_or("a server does not answer, or a move or file set is not settled yet")?))
+        Ok(selection.ok_or("a server does not answer, or a move or file set is not settled yet")?)
     }
 
     /// Returns the rollbacks of one log, and whether they change more than a version whose content is lost.

@@ -6,7 +6,7 @@
 //! passes check as a whole. Between the regular passes, a `baseline` limits the work to the files that have changed.
 //! `surplus` releases the copies beyond the replicas, and `rebalancing` moves shares to emptier servers.
 //! `off_site_copies` sends the content of a home to another site, which remembers its `off_site_versions`. A recovery
-//! continues from the `continuable_versions` among those.
+//! continues from the `continuable_versions` among those, and copies the files of `lost_moves`.
 
 mod adoption;
 mod archive;
@@ -25,6 +25,7 @@ mod home_reports;
 mod incomplete_saves;
 mod laptop_reports;
 mod lost_files;
+mod lost_moves;
 mod missing_shares;
 mod object_search;
 mod off_site_copies;
@@ -61,6 +62,7 @@ use parking_lot::Mutex;
 
 pub use self::file_recovery::{Rollback, RollbackKind, RollbackPage};
 pub use self::home_reports::HomeReport;
+pub use self::lost_moves::ContinuedVersion;
 pub use self::object_search::FoundTrees;
 pub use self::problems::ReplicaSurvey;
 use crate::transfer::BlockService;
@@ -160,6 +162,7 @@ impl Repair {
             repair.environment.serve(&repair, Self::handle_versions_request);
             repair.environment.serve(&repair, Self::handle_plan_request);
             repair.environment.serve(&repair, Self::handle_restored_version_request);
+            repair.environment.serve(&repair, Self::handle_moved_file_request);
             repair.serve_replica_reports();
             repair.serve_laptop_reports();
             let observer = Arc::downgrade(&repair);
@@ -194,6 +197,7 @@ impl Repair {
             repair.environment.spawn(repair.clone().watch_missing_shares());
             repair.environment.spawn(repair.clone().send_off_site_copies());
             repair.environment.spawn(repair.clone().store_off_site_versions());
+            repair.environment.spawn(repair.clone().store_skipped_tombstones());
         } else {
             repair.environment.spawn(repair.clone().send_laptop_reports());
         }

@@ -20,6 +20,7 @@ use tokio::sync::Notify;
 
 use crate::repair::Repair;
 use crate::repair::baseline::FileSet;
+use crate::repair::lost_moves::SkippedVersions;
 use crate::repair::off_site_queue::{OffSiteQueue, QueuedVersion};
 use crate::repair::passes::POLL_INTERVAL;
 use crate::repair::retention_states::EvaluatedReference;
@@ -66,6 +67,7 @@ pub(crate) struct OffSiteCopies {
     examinations: Event,
     /// The changed files of other homes.
     pub remote_files: FileInbox,
+    pub skipped_versions: SkippedVersions,
 }
 
 impl OffSiteCopies {

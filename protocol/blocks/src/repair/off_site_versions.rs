@@ -31,7 +31,7 @@ const REPLACED_VERSIONS: Table = Table(226);
 /// The rows of one log in [`REPLACED_VERSIONS`] that stay although this server has no row in [`OFF_SITE_VERSIONS`] below them.
 const MIN_REPLACED_ROW_COUNT: usize = 16;
 /// Versions that are stored at once, each of which may need a round trip to its home.
-const CONCURRENT_VERSIONS: usize = 32;
+pub(crate) const CONCURRENT_VERSIONS: usize = 32;
 
 /// A version that a server knows outside its home.
 #[derive(Clone, Serialize, Deserialize)]
@@ -118,6 +118,19 @@ impl Repair {
             && self.load_off_site_version(file_key, version + 1).is_some_and(is_older)
     }
 
+    /// Returns whether a version of `file_key` below `end` is stored here, and no stored tombstone is between the two.
+    pub(crate) fn has_off_site_file_below(&self, file_key: FileKey, end: Version) -> bool {
+        let stored = self.load_off_site_version(file_key, end);
+        stored.is_some_and(|row| !self.has_tombstone(file_key, row.entry.version..end))
+    }
+
+    /// Stores `tombstone`, which a later head of `file_key` has replaced, without a sync.
+    pub(crate) fn store_tombstone(&self, file_key: FileKey, tombstone: &Entry) {
+        let mut batch = WriteBatch::default();
+        batch.put(REPLACED_VERSIONS, encode_key(file_key, tombstone.version), tombstone);
+        self.environment.database.write(batch);
+    }
+
     fn is_in_remote_home(&self, file_key: FileKey) -> bool {
         let topology = self.roster.get_topology();
         topology.get_home_site(file_key).is_some_and(|site| Some(site) != topology.local_site)
@@ -171,6 +184,13 @@ impl Repair {
             head.slot == previous_head.slot + 1
                 && head.list_new_entries().first().is_some_and(|next| next.version == intended.version + 1)
         });
+        let last_known = previous_head.entry.iter().chain(committed).last().filter(|known| !known.is_tombstone());
+        if let Some(first_skipped) = last_known.map(|known| known.version + 1)
+            && first_skipped < entry.version
+            && first_skipped <= entry.get_last_part_version()
+        {
+            self.off_site_copies.skipped_versions.add_range(file_key, first_skipped..=entry.version - 1);
+        }
         // An empty version that a plain save replaces is usually the first step of that save.
         let is_needed = |hidden: &&Entry| match hidden.kind {
             EntryKind::Tombstone => true,

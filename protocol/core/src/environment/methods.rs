@@ -184,6 +184,7 @@ declare_methods! {
     970 LIST_OFF_SITE_VERSIONS: Servers,
     971 PLAN_ROLLBACKS: Writers,
     972 FIND_RESTORED_VERSION: Members,
+    973 FIND_MOVED_FILE: Writers,
 
     // drive and node
     1000 FORWARD_APPEND: Writers,

@@ -4,6 +4,7 @@
 //! eviction and collection until `save` has succeeded, or the user dismisses them.
 
 mod lost_content;
+mod lost_moves;
 mod originals;
 mod reports;
 mod rollbacks;

@@ -14,6 +14,7 @@ use meshdrive_core::interface::{
 use meshdrive_core::path::{DrivePath, LOST_AND_FOUND};
 use meshdrive_metadata::namespace::FileVersion;
 
+use super::lost_moves::LostMoves;
 use super::originals::Original;
 use super::save::build_part;
 use super::{MAX_CONCURRENT_UNITS, Resaver, STEP_TIMEOUT};
@@ -33,6 +34,8 @@ pub(super) struct RollbackPlan {
     groups: BTreeMap<FileKey, Vec<Rollback>>,
     /// The key in `groups` of each file's group.
     group_keys: BTreeMap<FileKey, FileKey>,
+    /// Their copies are saved first, since a rollback replaces the version by which a repeated plan would find them.
+    lost_moves: LostMoves,
 }
 
 impl RollbackPlan {
@@ -60,6 +63,7 @@ impl Resaver {
         if !plan.is_complete {
             let page = self.repair.fetch_rollbacks(plan.cursor).await.map_err(DriveError::Unavailable)?;
             self.repair_directories(page.directories).await?;
+            self.find_lost_moves(page.continued_versions, &mut plan.lost_moves).await?;
             let roster = self.roster.get_roster();
             let is_hidden =
                 |rollback: &Rollback| roster.is_hidden(self.environment.peer_id, rollback.file_key.directory);
@@ -70,7 +74,19 @@ impl Resaver {
             (plan.cursor, plan.is_complete) = (page.next_cursor.or(plan.cursor), page.next_cursor.is_none());
         }
         let (mut files, mut failure) = (Vec::new(), None);
-        if plan.is_complete {
+        if plan.is_complete && !plan.lost_moves.copies.is_empty() {
+            for _ in 0..MAX_CONCURRENT_UNITS {
+                let Some(copy) = plan.lost_moves.copies.last() else { break };
+                match self.save_moved_file(copy, &plan.lost_moves).await {
+                    Ok(copy_files) => files.extend(copy_files),
+                    Err(error) => {
+                        failure = Some(error);
+                        break;
+                    }
+                }
+                plan.lost_moves.copies.pop();
+            }
+        } else if plan.is_complete {
             let groups = Vec::from_iter(plan.groups.iter().take(MAX_GROUP_COUNT).map(|(&key, it)| (key, it.clone())));
             let results = stream::iter(groups).map(async |(key, group)| (key, self.roll_back_group(group).await));
             let mut results = results.buffered(MAX_CONCURRENT_UNITS).boxed();
@@ -84,7 +100,7 @@ impl Resaver {
                 }
             }
         }
-        let is_done = plan.is_complete && plan.groups.is_empty();
+        let is_done = plan.is_complete && plan.groups.is_empty() && plan.lost_moves.copies.is_empty();
         match failure.filter(|_| files.is_empty()) {
             Some(error) => Err(error),
             None => Ok(RollbackReport { files, next_cursor: plan.cursor.filter(|_| !is_done).map(FileId) }),
@@ -115,7 +131,7 @@ impl Resaver {
         if is_pending { Err(DriveError::Unavailable(detail.to_owned())) } else { Ok(()) }
     }
 
-    async fn roll_back_group(&self, group: Vec<Rollback>) -> DriveResult<Vec<RollbackInfo>> {
+    pub(super) async fn roll_back_group(&self, group: Vec<Rollback>) -> DriveResult<Vec<RollbackInfo>> {
         let revived = group.iter().filter(|rollback| rollback.kind != RollbackKind::SameFile);
         let revived = revived.filter_map(|it| Some(self.open_original(it.file_key, it.restored.as_ref()?)));
         let revived = revived.collect::<DriveResult<Vec<_>>>()?;

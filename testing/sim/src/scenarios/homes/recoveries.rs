@@ -222,6 +222,58 @@ fn renamed_part_goes_back_with_its_file_set() {
 }
 
 #[test]
+fn moved_file_survives_if_only_the_next_file_of_its_name_has_left() {
+    let mut home = RecoveryDrive::start();
+    for name in ["lost", "whole", "replaced", "deleted"] {
+        home.save_files(&[(name, name, SHORT_LENGTH)]);
+        home.save_files(&[(&format!("{name}.new"), "new", SHORT_LENGTH)]);
+    }
+    home.isolate_site();
+    let mut logs = Vec::new();
+    for name in ["lost", "whole", "replaced", "deleted"] {
+        let (old_name, new_name) = (format!("{name}.old"), format!("{name}.new"));
+        logs.extend([home.find_log(name), home.find_log(&new_name)]);
+        if name != "replaced" {
+            home.move_entry(name, &old_name);
+        }
+        home.move_entry(&new_name, name);
+    }
+    home.delete_file("deleted");
+    logs.push(home.find_log("whole.old"));
+    home.deliver_logs(&logs);
+    let tree = home.destroy_site(HOME_SITE);
+    let find_copy = |prefix| tree.files.keys().find(|name| name.starts_with(prefix)).expect(prefix).as_str();
+    let expected = [
+        (find_copy("deleted (version 1 by "), "deleted"),
+        ("lost", "new"),
+        (find_copy("lost (version 1 by "), "lost"),
+        ("replaced", "new"),
+        ("whole", "new"),
+        ("whole.old", "whole"),
+    ];
+    assert_files(&tree, &expected);
+    home.site = THIRD_SITE;
+    home.save_files(&[("whole.old", "later", SHORT_LENGTH)]);
+    assert_eq!(roll_back_files(&home.drive), BTreeMap::new());
+}
+
+#[test]
+fn moves_during_an_earlier_outage_do_not_count_as_lost() {
+    let home = RecoveryDrive::start();
+    ["edited", "deleted"].into_iter().for_each(|name| home.save_files(&[(name, "first", SHORT_LENGTH)]));
+    home.isolate_site();
+    for name in ["edited", "deleted"].repeat(4) {
+        home.move_entry(name, &format!("{name}~"));
+        home.save_files(&[(name, "later", SHORT_LENGTH)]);
+        home.delete_file(&format!("{name}~"));
+    }
+    home.delete_file("deleted");
+    home.drive.simulation.heal_network();
+    home.drive.simulation.run_for(REPAIR_DELAY * 3);
+    assert_files(&home.destroy_site(HOME_SITE), &[("edited", "later")]);
+}
+
+#[test]
 fn later_recovery_undoes_no_save_that_followed_an_earlier_one() {
     // The second recovery is of another home, or of the same one at its new site.
     for site in [THIRD_SITE, OTHER_SITE] {
