@@ -25,4 +25,33 @@ That rule alone made a surplus copy of each file that an editor had saved by ren
 
 **Open.** A holder that restarts before that read forgets it, and a recovery may then save a surplus copy. A save to the name between a recovery and its rollback hides the lost move.
 
-**Tests.** `moved_file_survives_if_only_the_next_file_of_its_name_has_left` and `moves_during_an_earlier_outage_do_not_count_as_lost`, in `testing/sim/src/scenarios/homes/recoveries.rs`.
+**Tests.** `moved_file_survives_if_only_the_next_file_of_its_name_has_left` and `moves_during_an_earlier_outage_do_not_count_as_lost`, in `testing/sim/src/scenarios/homes/recoveries.rs`. Each failed with its rule switched off.
+
+## An undone move that revived nothing
+
+With that fix, the generated scenario failed 6 of its first 1,000 seeds. In 5 a file was lost, and in 1 a repeated rollback saved a surplus copy.
+
+**Cause.** `Selection::may_revive` refused a removed file if one of its dependencies had been saved after *any* recovery that followed the file's version. It took that save for a rollback that had ruled the file out.
+So a file that had been in a file set before a first recovery was lost in the second, if its move was undone and its partner had been saved in between. A save between a recovery and its rollback did the same.
+The check also saw only direct dependencies, and missed a part that was covered through a third log's rollback.
+
+**Invariant.** A removed file returns exactly if it is continuable by the versions from before the last recovery.
+
+**Options.** Following the dependencies transitively would have lost more files to saves before the rollback. A marker for each decided removal is missing in drives that are recovered already.
+So `select_recovered_versions` selects a second time without the later saves, and `may_revive` asks that selection. Its callers are `list_log_rollbacks` and `list_continued_versions`.
+
+**Cost.** A page of the plan takes twice the requests if one of its dependencies has been saved since the recovery. Each server skips the later versions itself, so their number adds no round trip.
+
+**Tests.** `move_is_undone_although_another_part_of_its_file_set_was_saved_after_a_recovery` and `repeated_rollback_revives_no_part_of_a_file_set_that_the_first_has_undone`.
+
+## Two ways to split a file set
+
+Other seeds split a file set. Each test below failed with its fix switched off.
+
+| Cause | Fix | Test |
+| --- | --- | --- |
+| `collect_dependencies` had one set for the parts that it had met and for those whose predecessors it had followed. If one part of a set was moved over another, it skipped the earlier sets of one. | It has two sets. | `part_that_is_moved_over_another_part_goes_back_with_its_earlier_file_set` |
+| The rollback undid a set and a later plain save of one part. A peer that had read that save saved it again in place. | `follows_undone_part` makes it a conflict copy. That also applies if the undone part was a save by rename. | `laptop_saves_the_successor_of_an_undone_part_as_a_copy` |
+
+**Open.** A file that was moved twice has both names if no survivor has the record between the moves (see `k111-dependencies-of-off-site-versions.md`). The version at the second name then also lacks the dependencies from before that record,
+so it stays although its file set is undone. One generated seed showed that.

@@ -32,6 +32,8 @@ pub(crate) enum Purpose {
     Retention,
     /// It examines each segment of the logs that it meets. A version from after the last recovery is continuable.
     Rollback,
+    /// Like `Rollback` without the versions from after the last recovery, so it selects what the first plan has selected.
+    Replay,
 }
 
 /// The examined segments of one log.
@@ -83,6 +85,8 @@ pub(crate) struct Selection {
     pub logs: BTreeMap<FileKey, LogSelection>,
     /// Each log with a complete version that is not continuable, and a log in which that version lacks a part.
     pub links: BTreeSet<(FileKey, FileKey)>,
+    /// The selection for [`Purpose::Replay`], if a version from after the last recovery covers a part in this one.
+    replay: Option<Box<Selection>>,
 }
 
 impl Selection {
@@ -100,10 +104,10 @@ impl Selection {
         })
     }
 
-    /// Returns whether the removed file of the segment with `end` may return. An earlier rollback may have ruled it out.
-    pub fn may_revive(&self, roster: &Roster, file_key: FileKey, end: Version) -> bool {
-        let row = self.logs[&file_key].selected[&end].as_ref();
-        row.is_some_and(|row| !row.dependencies.iter().any(|&(log, _)| self.is_saved_after(roster, log, &row.entry)))
+    /// Returns whether the selected `entry` of `file_key` may return after its removal. It may not if it is continuable only
+    /// through a save from after the last recovery, which may be the rollback that has ruled it out.
+    pub fn may_revive(&self, file_key: FileKey, entry: &Entry) -> bool {
+        self.replay.as_ref().is_none_or(|replay| replay.is_covered(file_key, entry.version))
     }
 
     fn iterate_rows(&self) -> impl Iterator<Item = (FileKey, Version, &OffSiteVersion)> {
@@ -135,6 +139,27 @@ struct Answer {
 }
 
 impl Repair {
+    /// Selects the versions from which `file_keys` continue after a recovery. Returns `None` like
+    /// [`Self::select_continuable_versions`].
+    pub(crate) async fn select_recovered_versions(
+        &self,
+        file_keys: &[FileKey],
+        servers: &[PeerId],
+    ) -> Option<Selection> {
+        let (roster, positions) = (self.roster.get_roster(), file_keys.iter().map(|&file_key| (file_key, OPEN_END)));
+        let mut selection = self.select_continuable_versions(positions, servers, Purpose::Rollback).await?;
+        let has_later_save = |file_key: FileKey| {
+            let head = selection.logs.get(&file_key).and_then(|log| log.head.as_ref());
+            head.is_some_and(|head| roster.count_later_recoveries(file_key, head) == 0)
+        };
+        if selection.iterate_rows().any(|(_, _, row)| row.dependencies.iter().any(|&(log, _)| has_later_save(log))) {
+            let positions = Vec::from_iter(selection.logs.keys().map(|&file_key| (file_key, OPEN_END))).into_iter();
+            selection.replay =
+                Some(self.select_continuable_versions(positions, servers, Purpose::Replay).await?.into());
+        }
+        Some(selection)
+    }
+
     /// Selects the newest continuable version of the segments that have `positions`, and of those on which these depend. Only
     /// the copies of `servers` count.
     ///
@@ -159,7 +184,7 @@ impl Repair {
                 if purpose == Purpose::Rollback {
                     self.settle_lost_intents(page.iter().filter(|it| !selection.logs.contains_key(&it.file_key))).await;
                 }
-                for (query, answer) in page.iter().zip(self.fetch_held_versions(&page, servers).await?) {
+                for (query, answer) in page.iter().zip(self.fetch_held_versions(&page, servers, purpose).await?) {
                     queries.extend(self.apply_answer(&mut selection, *query, answer, purpose));
                 }
             }
@@ -175,7 +200,7 @@ impl Repair {
     ) -> Vec<Query> {
         let mut needed = positions.to_vec();
         needed.extend(selection.iterate_rows().flat_map(|(_, _, row)| row.dependencies.clone()));
-        for (&file_key, log) in selection.logs.iter().filter(|_| purpose == Purpose::Rollback) {
+        for (&file_key, log) in selection.logs.iter().filter(|_| purpose != Purpose::Retention) {
             needed.extend(log.ends.iter().map(|&end| (file_key, end)));
             let is_lost = |head: &&Entry| !log.is_covered(head.version);
             needed.extend(log.head.iter().filter(is_lost).flat_map(list_other_parts));
@@ -227,11 +252,12 @@ impl Repair {
         let is_final =
             |entry: &Entry| purpose == Purpose::Rollback && roster.count_later_recoveries(file_key, entry) == 0;
         // An earlier recovery has decided each removal before it.
-        let settled_count = usize::from(purpose == Purpose::Rollback);
+        let settled_count = usize::from(purpose != Purpose::Retention);
         let (mut newest, mut is_complete) = (answer.newest, answer.is_complete);
         match &log.head {
             // No rollback could list a log without a version.
             None => newest = None,
+            Some(head) if purpose == Purpose::Replay && roster.count_later_recoveries(file_key, head) == 0 => {}
             // The orphan recovery repairs the directories, whose names do not depend on their files.
             Some(head) if head.version < bound && (is_final(head) || head.kind == EntryKind::Directory) => {
                 (newest, is_complete) =
@@ -271,8 +297,14 @@ impl Repair {
         stream::iter(intents).for_each_concurrent(CONCURRENT_SETTLEMENTS, settle_intent).await;
     }
 
-    async fn fetch_held_versions(&self, queries: &[Query], servers: &[PeerId]) -> Option<Vec<Answer>> {
-        let request = &VersionsRequest(queries.iter().map(|query| (query.file_key, query.bound)).collect());
+    async fn fetch_held_versions(
+        &self,
+        queries: &[Query],
+        servers: &[PeerId],
+        purpose: Purpose,
+    ) -> Option<Vec<Answer>> {
+        let bounds = queries.iter().map(|query| (query.file_key, query.bound)).collect();
+        let request = &VersionsRequest { bounds, omits_later_saves: purpose == Purpose::Replay };
         let call = |&server| self.environment.call_while_live(&*self.liveness, server, request, CONFIRMATION_TIMEOUT);
         let replies = try_join_all(Vec::from_iter(servers.iter().map(call))).await.ok()?;
         let merge_replies = |(index, query): (usize, &Query)| {
@@ -301,7 +333,8 @@ impl Repair {
         servers: &[PeerId],
     ) -> Option<Option<Entry>> {
         loop {
-            let answer = self.fetch_held_versions(&[Query { file_key, end: OPEN_END, bound }], servers).await?.pop()?;
+            let queries = [Query { file_key, end: OPEN_END, bound }];
+            let answer = self.fetch_held_versions(&queries, servers, Purpose::Rollback).await?.pop()?;
             match answer.newest {
                 Some(row) if !answer.is_complete => bound = row.entry.version,
                 newest => return Some(newest.map(|row| row.entry)),

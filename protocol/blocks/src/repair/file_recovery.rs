@@ -13,7 +13,7 @@ use meshdrive_core::ids::{DirectoryId, FileKey, PeerId, ShardId, Version};
 use meshdrive_core::record::LogId;
 use serde::{Deserialize, Serialize};
 
-use crate::repair::continuable_versions::{OPEN_END, Purpose, Selection};
+use crate::repair::continuable_versions::{OPEN_END, Selection};
 use crate::repair::lost_moves::ContinuedVersion;
 use crate::repair::off_site_versions::list_other_parts;
 use crate::repair::{PAGE_LENGTH, Repair};
@@ -176,17 +176,16 @@ impl Repair {
     async fn select_for_rollback(&self, file_keys: &[FileKey]) -> Result<Selection, String> {
         // A server that is down may have a newer version than the others.
         let servers = Vec::from_iter(self.build_view().servers.keys().copied());
-        let positions = file_keys.iter().map(|&file_key| (file_key, Version::MAX));
-        let selection = self.select_continuable_versions(positions, &servers, Purpose::Rollback).await;
+        let selection = self.select_recovered_versions(file_keys, &servers).await;
         Ok(selection.ok_or("a server does not answer, or a move or file set is not settled yet")?)
     }
 
     /// Returns the rollbacks of one log, and whether they change more than a version whose content is lost.
     fn list_log_rollbacks(&self, file_key: FileKey, selection: &Selection) -> (Vec<Rollback>, bool) {
-        let (roster, log) = (self.roster.get_roster(), &selection.logs[&file_key]);
+        let log = &selection.logs[&file_key];
         let Some(head) = &log.head else { return Default::default() };
         let is_eligible = |&(end, entry): &(Version, &Entry)| {
-            end == OPEN_END || entry.kind != EntryKind::File || selection.may_revive(&roster, file_key, end)
+            end == OPEN_END || entry.kind != EntryKind::File || selection.may_revive(file_key, entry)
         };
         let (mut segments, mut rollbacks) = (log.iterate_selected_segments().filter(is_eligible), Vec::new());
         let (end, selected) = segments.next().unzip();

@@ -79,7 +79,7 @@ impl Repair {
             for (end, entry) in log.iterate_selected_segments() {
                 if entry.get_last_part_version() > 0
                     && roster.count_later_recoveries(file_key, entry) == 1
-                    && selection.may_revive(&roster, file_key, end)
+                    && selection.may_revive(file_key, entry)
                 {
                     let (previous_end, dependencies) = (log.find_previous_end(end), log.list_dependencies(end));
                     versions.push(ContinuedVersion { file_key, entry: entry.clone(), previous_end, dependencies });

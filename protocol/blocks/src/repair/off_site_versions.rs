@@ -52,7 +52,11 @@ fn encode_key(file_key: FileKey, version: Version) -> Vec<u8> {
 
 /// Asks for the newest version that the receiver knows below each given one.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct VersionsRequest(pub Vec<(FileKey, Version)>);
+pub(crate) struct VersionsRequest {
+    pub bounds: Vec<(FileKey, Version)>,
+    /// Whether only the versions from before the last recovery of their home count.
+    pub omits_later_saves: bool,
+}
 
 /// What one server knows of one log.
 #[derive(Serialize, Deserialize)]
@@ -185,11 +189,12 @@ impl Repair {
                 && head.list_new_entries().first().is_some_and(|next| next.version == intended.version + 1)
         });
         let last_known = previous_head.entry.iter().chain(committed).last().filter(|known| !known.is_tombstone());
+        let first_new = head.list_new_entries().first().map_or(entry.version, |first| first.version.min(entry.version));
         if let Some(first_skipped) = last_known.map(|known| known.version + 1)
-            && first_skipped < entry.version
+            && first_skipped < first_new
             && first_skipped <= entry.get_last_part_version()
         {
-            self.off_site_copies.skipped_versions.add_range(file_key, first_skipped..=entry.version - 1);
+            self.off_site_copies.skipped_versions.add_range(file_key, first_skipped..=first_new - 1);
         }
         // An empty version that a plain save replaces is usually the first step of that save.
         let is_needed = |hidden: &&Entry| match hidden.kind {
@@ -298,7 +303,8 @@ impl Repair {
         let is_recovered = self.roster.get_roster().count_later_recoveries(file_key, &entry) > 0;
         let mut row = OffSiteVersion { entry: entry.clone(), dependencies: BTreeSet::new() };
         let (mut visited, mut stack) = (BTreeSet::from([(file_key, entry.version)]), vec![(file_key, entry)]);
-        let mut inherited = Vec::new();
+        // A part that is visited as another part of a transaction may be a predecessor too.
+        let (mut inherited, mut predecessors) = (Vec::new(), BTreeSet::new());
         while let Some((log, entry)) = stack.pop() {
             let positions = Vec::from_iter(list_other_parts(&entry).filter(|&position| visited.insert(position)));
             let reads = positions.iter().map(|&(part_key, version)| self.find_entry(part_key, version, source));
@@ -317,7 +323,10 @@ impl Repair {
             match self.find_inheritance(log, &entry, source, batch).await? {
                 Inheritance::Nothing => {}
                 Inheritance::Dependencies(dependencies) => inherited.extend(dependencies),
-                Inheritance::Part(part) => stack.extend(visited.insert((log, part.version)).then_some((log, *part))),
+                Inheritance::Part(part) => {
+                    visited.insert((log, part.version));
+                    stack.extend(predecessors.insert((log, part.version)).then_some((log, *part)));
+                }
             }
         }
         if source == Source::History && !inherited.is_empty() {
@@ -432,18 +441,24 @@ impl Repair {
         request: VersionsRequest,
     ) -> Vec<HeldVersions> {
         let mut versions = Vec::new();
-        for (file_key, end) in request.0.into_iter().take(PAGE_LENGTH) {
+        for (file_key, end) in request.bounds.into_iter().take(PAGE_LENGTH) {
             let rows = self.environment.database.iterate_prefix(REPLACED_VERSIONS, file_key.to_bytes().to_vec());
             let tombstones = (end == Version::MAX).then_some(rows).into_iter().flatten();
             let tombstone_versions =
                 tombstones.filter_map(|(_, entry): (_, Entry)| entry.is_tombstone().then_some(entry.version)).collect();
-            versions.push(HeldVersions { newest: self.find_held_version(file_key, end).await, tombstone_versions });
+            let newest = self.find_held_version(file_key, end, request.omits_later_saves).await;
+            versions.push(HeldVersions { newest, tombstone_versions });
         }
         versions
     }
 
     /// Returns the newest version of `file_key` below `end`, among the head and the stored ones, whose content is retained.
-    async fn find_held_version(&self, file_key: FileKey, mut end: Version) -> Option<(OffSiteVersion, StripeSet)> {
+    async fn find_held_version(
+        &self,
+        file_key: FileKey,
+        mut end: Version,
+        omits_later_saves: bool,
+    ) -> Option<(OffSiteVersion, StripeSet)> {
         let (roster, head) = (self.roster.get_roster(), self.heads.get_head(LogId::File(file_key)));
         loop {
             let stored = self.load_off_site_version(file_key, end);
@@ -455,6 +470,7 @@ impl Repair {
                 .max_by_key(|entry| entry.version)?;
             end = entry.version;
             let stripes = match &entry.content {
+                _ if omits_later_saves && roster.count_later_recoveries(file_key, &entry) == 0 => continue,
                 None => StripeSet::ALL,
                 Some(content) if roster.is_purged(file_key, content.root, end) => continue,
                 Some(content) => self.block_service.find_retained_stripes(file_key, content.root).await,

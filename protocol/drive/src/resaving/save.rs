@@ -57,6 +57,16 @@ fn is_ancestor(current: &FileVersion, original: &FileVersion) -> bool {
         && versions.filter(|other| !is_moved(other)).any(|other| original.includes(other))
 }
 
+/// Returns whether `original` follows a part of a transaction that the rollback `current` has undone, and that none of
+/// `parts` shares. In place of `current`, it would keep that transaction in one file only.
+fn follows_undone_part(current: &FileVersion, original: &FileVersion, parts: &[Part]) -> bool {
+    let part_version = original.entry.previous_part_version;
+    let mut transactions = parts.iter().flat_map(|part| &part.original.version.entry.transaction);
+    current.get_original().is_some_and(|restored| restored.etag.get_version() < part_version)
+        && !current.manifest.lineage.has_read_from(part_version)
+        && !transactions.any(|transaction| transaction.other_parts.contains(&(original.file_key, part_version)))
+}
+
 fn has_same_tree(first: &Entry, second: &Entry) -> bool {
     first.content.as_ref().zip(second.content.as_ref()).is_some_and(|(first, second)| first.root == second.root)
 }
@@ -233,8 +243,9 @@ impl Resaver {
             };
         let is_replaceable = |target: &Target| {
             let Part { original, is_undone, .. } = target.part;
-            is_done(target)
-                || *is_undone && target.base.as_ref().is_none_or(|base| is_ancestor(base, &original.version))
+            let may_replace =
+                |base| is_ancestor(base, &original.version) && !follows_undone_part(base, &original.version, parts);
+            is_done(target) || *is_undone && target.base.as_ref().is_none_or(may_replace)
         };
         if !files.iter().all(is_replaceable) && self.have_same_bytes(&files).await {
             return Ok(());

@@ -117,6 +117,11 @@ impl RecoveryDrive {
 
     /// Destroys `site`, recovers the drive, and checks that a repetition of the recovery changes nothing.
     fn destroy_site(&self, site: SiteId) -> Tree {
+        self.recover_drive(site);
+        self.roll_back_home()
+    }
+
+    fn recover_drive(&self, site: SiteId) {
         let HomeDrive { simulation, cluster } = &self.drive;
         self.wait_for_propagation();
         let servers = list_site_servers(&cluster.find_newest_roster(), site);
@@ -128,8 +133,11 @@ impl RecoveryDrive {
         let admin = self.drive.get_services(SERVER);
         simulation.block_on(admin.membership.recover_drive(request, REPAIR_DELAY * 6)).unwrap();
         simulation.run_for(REPAIR_DELAY);
+    }
+
+    fn roll_back_home(&self) -> Tree {
         roll_back_files(&self.drive);
-        simulation.run_for(REPAIR_DELAY * 2);
+        self.drive.simulation.run_for(REPAIR_DELAY * 2);
         let tree = self.read_tree();
         assert_eq!(roll_back_files(&self.drive), BTreeMap::new(), "a second rollback follows {tree:#?}");
         tree
@@ -271,6 +279,110 @@ fn moves_during_an_earlier_outage_do_not_count_as_lost() {
     home.drive.simulation.heal_network();
     home.drive.simulation.run_for(REPAIR_DELAY * 3);
     assert_files(&home.destroy_site(HOME_SITE), &[("edited", "later")]);
+}
+
+#[test]
+fn move_is_undone_although_another_part_of_its_file_set_was_saved_after_a_recovery() {
+    // That save follows an earlier recovery, or is between this one and its rollback.
+    for has_earlier_recovery in [true, false] {
+        let mut home = RecoveryDrive::start();
+        home.save_files(&[("scan", "first", SHORT_LENGTH), ("index", "first", SHORT_LENGTH)]);
+        if has_earlier_recovery {
+            home.destroy_site(HOME_SITE);
+            home.move_home(OTHER_SITE);
+            home.save_files(&[("index", "later", SHORT_LENGTH)]);
+        }
+        home.isolate_site();
+        home.move_entry("scan", "moved");
+        home.deliver_logs(&[home.find_log("scan")]);
+        home.recover_drive(home.site);
+        if !has_earlier_recovery {
+            home.site = THIRD_SITE;
+            home.save_files(&[("index", "later", SHORT_LENGTH)]);
+        }
+        assert_files(&home.roll_back_home(), &[("index", "later"), ("scan", "first")]);
+    }
+}
+
+#[test]
+fn repeated_rollback_revives_no_part_of_a_file_set_that_the_first_has_undone() {
+    let home = RecoveryDrive::start();
+    home.save_files(&[("scan", "first", SHORT_LENGTH)]);
+    home.block_long_content();
+    home.save_files(&[("scan", "second", LONG_LENGTH), ("index", "second", SHORT_LENGTH)]);
+    home.drive.simulation.run_for(REPAIR_DELAY);
+    home.save_files(&[("index", "third", LONG_LENGTH)]);
+    home.move_entry("scan", "scan.old");
+    home.save_files(&[("scan", "new", SHORT_LENGTH)]);
+    home.drive.simulation.run_for(REPAIR_DELAY);
+    home.isolate_site();
+    home.move_entry("index", "index.old");
+    home.deliver_logs(&[home.find_log("index")]);
+    let tree = home.destroy_site(HOME_SITE);
+    assert!(tree.files["scan"] == "new" && !tree.files.contains_key("index"), "{tree:#?}");
+}
+
+#[test]
+fn shapefile_is_writable_whichever_records_of_a_part_have_left() {
+    let mut home = RecoveryDrive::start();
+    // Bits 0 and 1 say which heads leave. Without bit 2 the `.shp` is missing, and its head is a guard.
+    let names = Vec::from_iter((0..8).map(|number| ["shp", "dbf"].map(|extension| format!("{number}.{extension}"))));
+    names[4..].iter().for_each(|[main, _]| home.save_files(&[(main, "first", SHORT_LENGTH)]));
+    names.iter().for_each(|[_, part]| home.save_files(&[(part, "first", SHORT_LENGTH)]));
+    home.isolate_site();
+    for (number, [_, part]) in names.iter().enumerate() {
+        let (old_heads, part_log) = (home.list_heads(), home.find_log(part));
+        for label in ["second", "third"] {
+            home.save_files(&[(part, label, SHORT_LENGTH)]);
+        }
+        let mut heads = home.list_heads();
+        heads.retain(|head| !old_heads.iter().any(|old| (old.log, old.slot) == (head.log, head.slot)));
+        assert_eq!(heads.len(), 2);
+        home.deliver_heads(heads.into_iter().filter(|head| number >> usize::from(head.log == part_log) & 1 == 1));
+    }
+    assert_eq!(Vec::from_iter(home.destroy_site(HOME_SITE).files.into_values()), ["first"; 12]);
+    home.site = THIRD_SITE;
+    names.iter().flatten().rev().for_each(|name| home.save_files(&[(name, "later", SHORT_LENGTH)]));
+    assert_eq!(Vec::from_iter(home.read_tree().files.into_values()), ["later"; 16]);
+}
+
+#[test]
+fn part_that_is_moved_over_another_part_goes_back_with_its_earlier_file_set() {
+    for [source, destination] in [["index", "map"], ["map", "index"]] {
+        let home = RecoveryDrive::start();
+        home.save_files(&[("scan", "first", SHORT_LENGTH), ("index", "first", SHORT_LENGTH)]);
+        home.block_long_content();
+        home.save_files(&[("scan", "second", LONG_LENGTH), ("index", "second", LONG_LENGTH)]);
+        home.save_files(&[("map", "second", LONG_LENGTH)]);
+        home.wait_for_propagation();
+        home.save_files(&[("map", "third", SHORT_LENGTH), ("index", "third", SHORT_LENGTH)]);
+        home.isolate_site();
+        home.move_entry(destination, "merged");
+        home.deliver_logs(&[destination, "merged"].map(|name| home.find_log(name)));
+        home.move_entry(source, "merged");
+        home.deliver_logs(&[source, "merged"].map(|name| home.find_log(name)));
+        home.move_entry("merged", "done");
+        home.deliver_logs(&["merged", "done"].map(|name| home.find_log(name)));
+        let mut tree = home.destroy_site(HOME_SITE);
+        tree.files.retain(|name, _| !is_copy(name));
+        assert_files(&tree, &[("index", "first"), ("scan", "first")]);
+    }
+}
+
+#[test]
+fn laptop_saves_the_successor_of_an_undone_part_as_a_copy() {
+    let home = RecoveryDrive::start();
+    home.save_files(&[("scan", "first", SHORT_LENGTH), ("index", "first", SHORT_LENGTH)]);
+    home.block_long_content();
+    home.save_files(&[("scan", "second", LONG_LENGTH), ("index", "second", SHORT_LENGTH)]);
+    home.save_files(&[("index", "third", SHORT_LENGTH)]);
+    let options = ReadOptions { min_version: 3, ..ReadOptions::default() };
+    home.drive.simulation.block_on(home.drive.read_file("index", options)).unwrap();
+    home.destroy_site(HOME_SITE);
+    let options = ReadOptions { consistency: Consistency::Latest, ..ReadOptions::default() };
+    home.drive.simulation.block_on(home.drive.read_file("index", options)).unwrap();
+    home.drive.run_until(|| home.read_tree().files.values().any(|label| label == "third"));
+    assert_eq!(Vec::from_iter(home.read_tree().files.into_values()), ["first", "third", "first"]);
 }
 
 #[test]
