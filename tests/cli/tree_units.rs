@@ -99,6 +99,23 @@ async fn mv_within_a_volume_takes_the_log_of_a_database_and_deletes_that_of_the_
 }
 
 #[tokio::test]
+async fn log_keeps_its_kind_beside_a_name_that_is_too_long_for_a_journal() -> Result<()> {
+    let (_fleet, ana, _) = launch_drive().await?;
+    let [long, too_long] = [250, 253].map(|length| "x".repeat(length));
+    ana.run_script(&format!(
+        "{FUNCTIONS}; mkdir job; cd job; write_database a 1; write_log a 1; meshdrive put -r . job
+         meshdrive mv job/a job/{long}; meshdrive cp job/{long} job/b; meshdrive mv job/{long} job/c"
+    ))
+    .await?;
+    for command in ["mv", "cp"] {
+        let error = ana.run_script(&format!("! meshdrive {command} job/c job/{too_long} 2>&1")).await?;
+        assert_contains(&error, &["job/c-wal", "too long"]);
+    }
+    assert_eq!(list_files(&ana, "job").await?, "b b-wal c c-wal\n");
+    Ok(())
+}
+
+#[tokio::test]
 async fn sync_excludes_all_parts_of_an_excluded_unit() -> Result<()> {
     let (_fleet, ana, ben) = launch_drive().await?;
     let sync = "meshdrive sync --once work job --exclude db --exclude roads.dbf --exclude field > log";

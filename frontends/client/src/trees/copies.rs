@@ -19,11 +19,9 @@ use meshdrive_core::path::DrivePath;
 use parking_lot::Mutex;
 
 use super::restores::convert_version;
-use super::units::{find_named_parts, is_stored_sidecar};
+use super::units::{PartPair, find_part_pairs, is_stored_sidecar};
 use super::walk::get_version;
-use super::{
-    ListingError, TreeEntry, TreeListing, check_single_tree, group_by_unit, hash_content, list_part_paths, list_tree,
-};
+use super::{ListingError, TreeEntry, TreeListing, check_single_tree, group_by_unit, hash_content, list_tree};
 use crate::shapefile::{FIRST_INDEX_PART, PartName, RECORD_PART_COUNT};
 use crate::sqlite_files::Sidecar;
 use crate::trees::walk::build_quorum_options;
@@ -183,17 +181,10 @@ async fn list_part_pairs(
     has_existing_file: bool,
     options: ReadOptions,
 ) -> DriveResult<Vec<Pair>> {
-    let paths = list_part_paths(destination);
-    // With another extension, as in `roads.shp.bak`, the copy is no part of a unit of that kind.
-    let has_same_parts = !paths.is_empty() && list_part_paths(source).len() == paths.len();
-    let find_sources =
-        async { if has_same_parts { find_named_parts(drive, source, options).await } else { Ok(Vec::new()) } };
-    let (sources, existing_parts) = try_join(find_sources, find_named_parts(drive, destination, options)).await?;
-    let (mut sources, mut pairs) = (sources.into_iter(), Vec::new());
-    for (path, existing) in paths.into_iter().zip(existing_parts) {
-        let source = sources.next().flatten();
+    let mut pairs = Vec::new();
+    for PartPair { path, source, existing } in find_part_pairs(drive, [source, destination], options).await? {
         // Without a `.shp`, they may be the parts that earlier commands have brought.
-        if source.is_some() || existing.is_some() && (has_existing_file || PartName::parse(&path).is_none()) {
+        if source.is_some() || has_existing_file || PartName::parse(&path).is_none() {
             // `ROADS.SHP` gets `ROADS.DBF`.
             let extension = source
                 .as_ref()

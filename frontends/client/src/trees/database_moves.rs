@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::try_join;
 use futures::{StreamExt, stream};
 use meshdrive_core::interface::{
     Attributes, Drive, DriveError, DriveResult, FileId, FileKind, FileSetPart, MoveRequest, PartChange, TreeEntry,
@@ -12,7 +11,7 @@ use meshdrive_core::interface::{
 use meshdrive_core::path::DrivePath;
 
 use super::restores::convert_version;
-use super::units::{find_named_parts, is_stored_sidecar, list_part_paths};
+use super::units::{PartPair, find_part_pairs, is_stored_sidecar};
 use super::walk::{build_quorum_options, get_version};
 use crate::shapefile::PartName;
 use crate::{ignore_absence, retry_write};
@@ -20,13 +19,7 @@ use crate::{ignore_absence, retry_write};
 /// The sidecars that the move of one file must change.
 pub struct DatabaseMove {
     source: VersionInfo,
-    sidecars: Vec<SidecarMove>,
-}
-
-struct SidecarMove {
-    path: DrivePath,
-    source: Option<TreeEntry>,
-    existing: Option<TreeEntry>,
+    sidecars: Vec<PartPair>,
 }
 
 impl DatabaseMove {
@@ -38,7 +31,6 @@ impl DatabaseMove {
         destination: &DrivePath,
         timeout: Duration,
     ) -> DriveResult<Option<Self>> {
-        let paths = list_part_paths(destination);
         if source.kind != FileKind::File
             || source.path.fold() == destination.fold()
             || [&source.path, destination].iter().any(|path| PartName::parse(path).is_some())
@@ -46,26 +38,24 @@ impl DatabaseMove {
             return Ok(None);
         }
         let options = build_quorum_options(timeout);
-        let (sources, existing_parts) =
-            try_join(find_named_parts(drive, &source.path, options), find_named_parts(drive, destination, options))
-                .await?;
-        if sources.iter().chain(&existing_parts).all(Option::is_none) {
+        let pairs = find_part_pairs(drive, [&source.path, destination], options).await?;
+        if pairs.is_empty() {
             return Ok(None);
         }
         let replaced = ignore_absence(drive.get_info(destination, options).await)?.map(convert_version);
         let get_volume_id = |file_id: FileId| file_id.get_directory().get_volume_id();
-        let mut existing_entries = replaced.iter().chain(existing_parts.iter().flatten().map(|part| &part.entry));
+        let mut existing_entries =
+            replaced.iter().chain(pairs.iter().flat_map(|pair| &pair.existing).map(|part| &part.entry));
         if existing_entries.any(|entry| get_volume_id(entry.file_id) != get_volume_id(source.file_id)) {
             return Ok(None);
         }
-        let (entry, mut sources, mut sidecars) = (convert_version(source.clone()), sources.into_iter(), Vec::new());
+        let (entry, mut sidecars) = (convert_version(source.clone()), Vec::new());
         let databases =
             Vec::from_iter([(&source.path, &entry)].into_iter().chain(replaced.iter().map(|it| (destination, it))));
-        for (path, existing) in paths.into_iter().zip(existing_parts) {
-            let source = sources.next().flatten();
-            let files = Vec::from_iter(source.iter().chain(&existing).map(|file| (&file.path, &file.entry)));
-            if !files.is_empty() && is_stored_sidecar(drive, databases.clone(), files, options).await? {
-                sidecars.push(SidecarMove { path, source, existing });
+        for pair in pairs {
+            let files = Vec::from_iter(pair.source.iter().chain(&pair.existing).map(|file| (&file.path, &file.entry)));
+            if is_stored_sidecar(drive, databases.clone(), files, options).await? {
+                sidecars.push(pair);
             }
         }
         Ok((!sidecars.is_empty()).then(|| Self { source: source.clone(), sidecars }))
@@ -87,7 +77,7 @@ impl DatabaseMove {
         let copy = PartChange::Copy { file_id: self.source.file_id, version: self.source.version };
         let mut changes =
             vec![(&request.to, request.to_etag, copy), (&request.from, request.from_etag, PartChange::Delete)];
-        for SidecarMove { path, source, existing } in &self.sidecars {
+        for PartPair { path, source, existing } in &self.sidecars {
             let base_etag = existing.as_ref().and_then(|existing| existing.entry.etag);
             match source {
                 Some(TreeEntry { path: source_path, entry }) => {

@@ -3,8 +3,8 @@
 use std::collections::HashMap;
 
 use futures::TryStreamExt;
-use futures::future::try_join_all;
-use meshdrive_core::interface::{DirectoryEntry, Drive, DriveResult, FileKind, ReadOptions, TreeEntry};
+use futures::future::{try_join, try_join_all};
+use meshdrive_core::interface::{DirectoryEntry, Drive, DriveError, DriveResult, FileKind, ReadOptions, TreeEntry};
 use meshdrive_core::path::DrivePath;
 
 use super::restores::convert_version;
@@ -17,22 +17,28 @@ const SIDECAR_PREFIX_BYTES: u64 = 8;
 
 /// Returns the paths that the other parts have if `main_path` is the main file of a unit.
 pub fn list_part_paths(main_path: &DrivePath) -> Vec<DrivePath> {
+    list_paths_by_kind(main_path).into_iter().flatten().collect()
+}
+
+/// As [`list_part_paths`], with one element for each kind of part. It is `None` if that path would be too long.
+fn list_paths_by_kind(main_path: &DrivePath) -> Vec<Option<DrivePath>> {
     match PartName::parse(main_path) {
-        Some(name) if name.index == MAIN_PART => (1..PART_COUNT).map(|index| name.create_path(index)).collect(),
+        Some(name) if name.index == MAIN_PART => (1..PART_COUNT).map(|index| Some(name.create_path(index))).collect(),
         None if Sidecar::parse_path(main_path).is_none() => {
-            Sidecar::ALL.iter().filter_map(|sidecar| sidecar.create_path(main_path)).collect()
+            Sidecar::ALL.iter().map(|sidecar| sidecar.create_path(main_path)).collect()
         }
         _ => Vec::new(),
     }
 }
 
-/// Returns the file, if there is one, at each of the [`list_part_paths`] of `main_path`.
-pub(super) async fn find_named_parts(
+/// Returns the file, if there is one, at each of `paths`.
+async fn find_files(
     drive: &dyn Drive,
-    main_path: &DrivePath,
+    paths: Vec<Option<DrivePath>>,
     options: ReadOptions,
 ) -> DriveResult<Vec<Option<TreeEntry>>> {
-    let lookups = list_part_paths(main_path).into_iter().map(|path| async move {
+    let lookups = paths.into_iter().map(|path| async move {
+        let Some(path) = path else { return Ok(None) };
         let info = ignore_absence(drive.get_info(&path, options).await)?.filter(|info| info.kind == FileKind::File);
         Ok(info.map(|info| {
             let (path, member) = (info.path.clone(), info.member.clone());
@@ -40,6 +46,46 @@ pub(super) async fn find_named_parts(
         }))
     });
     try_join_all(lookups).await
+}
+
+/// One kind of part, beside the source and the destination of a main file.
+pub(super) struct PartPair {
+    /// Its path beside the destination.
+    pub path: DrivePath,
+    pub source: Option<TreeEntry>,
+    pub existing: Option<TreeEntry>,
+}
+
+/// Returns the pairs that have a file on either side. Fails if a sidecar of `source` can have no name beside `destination`.
+pub(super) async fn find_part_pairs(
+    drive: &dyn Drive,
+    [source, destination]: [&DrivePath; 2],
+    options: ReadOptions,
+) -> DriveResult<Vec<PartPair>> {
+    let (mut source_paths, paths) = (list_paths_by_kind(source), list_paths_by_kind(destination));
+    // With another extension, as in `roads.shp.bak`, the copy is no part of a unit of that kind.
+    if source_paths.len() != paths.len() {
+        source_paths = vec![None; paths.len()];
+    }
+    let (sources, existing_parts) =
+        try_join(find_files(drive, source_paths, options), find_files(drive, paths.clone(), options)).await?;
+    let mut pairs = Vec::new();
+    for ((path, part), existing) in paths.into_iter().zip(sources).zip(existing_parts) {
+        match (path, part) {
+            (Some(path), source) if source.is_some() || existing.is_some() => {
+                pairs.push(PartPair { path, source, existing });
+            }
+            (None, Some(TreeEntry { path, entry })) => {
+                let database = convert_version(drive.get_info(source, options).await?);
+                if is_stored_sidecar(drive, vec![(source, &database)], vec![(&path, &entry)], options).await? {
+                    let detail = format!("{path} belongs to this database, and its new name would be too long");
+                    return Err(DriveError::InvalidRequest(detail));
+                }
+            }
+            _ => {}
+        }
+    }
+    Ok(pairs)
 }
 
 /// Returns at most the first `length` bytes of the version `entry` at `path`, or `None` unless that is a regular file.
