@@ -75,6 +75,13 @@ impl Bases {
         }
     }
 
+    /// Records that a reader of this file had the version with `etag` before. That can cause no refusal.
+    pub fn record_earlier_read(&mut self, etag: &str) {
+        if self.has_read && !self.has_read_version(etag) {
+            self.read_etags.insert(0, etag.to_owned());
+        }
+    }
+
     /// Returns whether [`Self::record_read`] of `etag` would change nothing.
     pub fn has_read_version(&self, etag: &str) -> bool {
         self.read_etags.iter().any(|read_etag| read_etag == etag)

@@ -3,7 +3,7 @@
 use futures::{StreamExt, TryStreamExt, stream};
 use meshdrive_client::trees::stream_history;
 use meshdrive_client::{
-    Bases, ConflictCopy, EarlierNames, Evidence, FileBases, Lineage, SaveDecision, decide_save, list_ancestors,
+    Bases, ConflictCopy, EarlierNames, Evidence, FileBases, Lineage, SaveDecision, Trace, decide_save, list_ancestors,
     rebase_path,
 };
 use meshdrive_core::interface::{
@@ -28,9 +28,12 @@ impl WebDav {
 
     /// As [`Self::load_bases`]. Until the program saves the file under this name, its earlier names count too.
     pub(crate) async fn load_traced_bases(&self, request: &DavRequest, file: &Resource) -> DriveResult<ClientBases> {
-        let known = self.load_bases(request, file);
+        let (mut known, mut trace) = (self.load_bases(request, file), Trace::default());
         let Some(current) = file.info.as_ref().filter(|_| known.last_save.is_none()) else { return Ok(known) };
-        let Some(earlier) = self.find_renamed_bases(request, current).await? else { return Ok(known) };
+        let Some(earlier) = self.find_renamed_bases(request, current, &mut trace).await? else {
+            self.add_source_bases(request, &trace, &mut known.bases);
+            return Ok(known);
+        };
         // They are stored, because a save may begin with the removal of the file.
         self.bases.update_bases(&request.client, &file.path, Some(current.file_id), |known| {
             known.bases.inherit_bases(earlier.clone(), &current.file_id.to_string());
@@ -43,8 +46,28 @@ impl WebDav {
         Ok(known)
     }
 
+    /// Gives a user who has read the file of `trace` the versions that they had of its sources, such as one in another
+    /// volume. A source may still exist, so it can cause a copy, and no refusal.
+    fn add_source_bases(&self, request: &DavRequest, trace: &Trace, bases: &mut FileBases) {
+        // After a save under this name, only this program can still have such a version.
+        let has_saved = bases.user.has_save_or_inherited_base();
+        for file_id in trace.list_unlinked_sources() {
+            let source = self.bases.get_bases(&request.client, &DrivePath::ROOT, Some(file_id)).bases;
+            let FileBases { user, program } = source.qualify_etags(&file_id.to_string());
+            for reader in [program].into_iter().chain((!has_saved).then_some(user)) {
+                reader.get_first_etag().or(reader.get_last_etag()).inspect(|etag| bases.user.record_earlier_read(etag));
+            }
+        }
+    }
+
     /// Returns the bases for the last earlier name of `current` under which the user has known a version of that file.
-    async fn find_renamed_bases(&self, request: &DavRequest, current: &VersionInfo) -> DriveResult<Option<FileBases>> {
+    /// Adds the versions that it has passed to `trace`.
+    async fn find_renamed_bases(
+        &self,
+        request: &DavRequest,
+        current: &VersionInfo,
+        trace: &mut Trace,
+    ) -> DriveResult<Option<FileBases>> {
         let options = ReadOptions { moves: MoveTracing::Follow, newest_first: true, ..ReadOptions::default() };
         let mut history = stream_history(&*self.drive, current.path.clone(), options).take(MAX_TRACED_VERSIONS);
         loop {
@@ -65,6 +88,7 @@ impl WebDav {
             } else if version.deleted {
                 return Ok(None);
             }
+            trace.versions.push(version);
         }
     }
 
