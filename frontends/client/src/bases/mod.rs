@@ -30,4 +30,4 @@ pub use possessions::{Interface, POSSESSION_ROUTE, PossessionQuery, PossessionSt
 pub use records::{Bases, FileBases};
 pub use save_plan::{SavePlan, plan_save, plan_unit_save, save_file};
 pub use stored_logs::is_outdated_log;
-pub use versions::{advance_base, write_on_same_content};
+pub use versions::{advance_base, have_same_content, write_on_same_content};

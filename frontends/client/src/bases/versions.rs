@@ -55,6 +55,16 @@ where
     }
 }
 
+/// Returns whether two versions, which may be of different files, have the same bytes.
+pub async fn have_same_content(
+    drive: &dyn Drive,
+    [first, second]: [&VersionInfo; 2],
+    timeout: Duration,
+) -> DriveResult<bool> {
+    let source = VersionSource { drive, path: &second.path, timeout };
+    source.has_same_content(&format!("{}{}", first.file_id, first.etag), second).await
+}
+
 /// The history of one path.
 #[derive(Clone, Copy)]
 pub(super) struct VersionSource<'a> {

@@ -1,14 +1,14 @@
 //! Guards the deletions with which a program ends the move of a directory between volumes.
 //!
 //! After `EXDEV`, `mv` copies the tree and then deletes whatever a second listing has. The invariant: that process deletes
-//! a file of the tree only if it has read that version, or if the destination has a file at the same relative path.
+//! a file of the tree only if it has read that version, or if the destination has its content at the same relative path.
 
 use std::collections::HashSet;
 use std::sync::Arc;
 
 use fuser::{Errno, INodeNo};
 use hashlink::LruCache;
-use meshdrive_client::rebase_path;
+use meshdrive_client::{have_same_content, rebase_path};
 use meshdrive_core::interface::{DriveError, Etag};
 use meshdrive_core::path::DrivePath;
 use parking_lot::Mutex;
@@ -73,7 +73,14 @@ impl Volume {
             match self.look_up_entry(thread_id, copy_path).await {
                 Ok(copy) => {
                     self.inodes.lock().remove_references(copy.number, 1);
-                    return Ok(());
+                    let is_copied = match copy.get_saved_version() {
+                        _ if saved.size == 0 => true,
+                        Some(copy) => have_same_content(&*self.drive, [&saved, &copy], self.timeout).await?,
+                        None => false,
+                    };
+                    if is_copied {
+                        return Ok(());
+                    }
                 }
                 Err(MountError::Drive(DriveError::NotFound { .. } | DriveError::PathConflict(_))) => {}
                 Err(MountError::Posix(errno)) if errno == Errno::ENOENT => {}
