@@ -166,7 +166,9 @@ impl Session {
 pub async fn select_search_options(session: &Session, path: &DrivePath, options: ReadOptions) -> ReadOptions {
     let has_path = |pin: &PinStatus| pin.complete && path.starts_with(&pin.path);
     let is_cut_off = |status: Status| {
-        status.cut_off && find_volume(&status.volumes, path).is_none_or(|volume| volume.site.is_none())
+        let lacks_quorum = !status.ready && status.problems.iter().any(|problem| problem.code == "no_quorum");
+        (status.cut_off || lacks_quorum)
+            && find_volume(&status.volumes, path).is_none_or(|volume| volume.site.is_none())
     };
     if options.consistency == Consistency::Local
         && !options.deleted
@@ -175,7 +177,7 @@ pub async fn select_search_options(session: &Session, path: &DrivePath, options:
         && session.drive.get_status().await.is_ok_and(is_cut_off)
     {
         print_diagnostic(format!(
-            "{path}: this site is cut off, so the result lacks the saves that its pin has not received"
+            "{path}: its servers are unreachable, so the result lacks the saves that its pin has not received"
         ));
         return ReadOptions { consistency: Consistency::Offline, ..options };
     }

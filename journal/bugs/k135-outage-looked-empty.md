@@ -18,5 +18,6 @@ Each way to end an upload goes through `#stopUpload`, which says "perhaps saved"
 
 **A regression.** `find` and `conflicts` then failed for a complete pin at a cut-off site, which exists for that outage. `select_search_options` now searches such a pin outside the homes
 as `ls -r` and `get -r` read it, with a diagnostic and exit code 0. That result can lack saves of other sites. The API, the root and homes keep the rule (`fixed/find_fails_for_pin_at_cut_off_site.py`).
+Model-run testing then found that a laptop which reaches no server is not `cut_off`. The problem `no_quorum` now counts too (`fixed/find_fails_for_pin_on_offline_laptop.py`).
 
 **Test.** `frontends/http/web/tests/outages.test.js`, where a proxy stands for the paused or killed peer and the stopped home, and `searches_fail_instead_of_omitting_the_saves_of_a_cut_off_home` in `tests/cli/volume_trees.rs`.
