@@ -9,13 +9,13 @@
 
 **Fix.**
 - `mv` asks `DatabaseMove::plan_move`. If either path has a sidecar by `is_stored_sidecar`, one file set moves the database and its sidecars, and deletes the destination's others. That needs `--force` if the destination has any.
-- `sync` passes its exclusions through `add_unit_parts`, as `put` and `get` do, each time it starts.
+- `sync` passes its exclusions through `add_unit_parts`, as `put` and `get` do, each time it starts. [A later fix](sync-deleted-log-of-excluded-database.md) has replaced that.
 
 **Options.** Refusing the move would leave no way to rename such a database. Excluding every name of a sidecar would need no lookup, and would silently skip a text file such as `field-journal`.
 
 **Cost.** `mv` of a file makes 6 concurrent quorum lookups, which is one more round trip. `sync` makes one lookup at its start for each exclusion that is no local directory or database.
 
-**Not covered.** A rename on the page, WebDAV's `MOVE` and `/v1/moves` change one entry, as on a local disk. A running `sync` excludes the parts of a unit that appears later only after its restart.
+**Not covered.** A rename on the page, WebDAV's `MOVE` and `/v1/moves` change one entry, as on a local disk.
 
 **Tests.** `mv_within_a_volume_takes_the_log_of_a_database_and_deletes_that_of_the_replaced_one`, `sync_excludes_all_parts_of_an_excluded_unit`, and `fixed/move_of_database_keeps_old_log.py`.
 That script's log had the content `log`, which is no sidecar to SQLite or to the drive. It now has a real header, with which it still fails before the fix.

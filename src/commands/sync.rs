@@ -24,7 +24,7 @@ use crate::sync::roots::Roots;
 use crate::sync::store::{Answer, compute_sync_id, select_state_directory, send_answer};
 use crate::terminal::{initialize_logging, print_diagnostic};
 use crate::transfer::batch::BatchOptions;
-use crate::transfer::exclusions::{add_unit_keys, parse_exclusion};
+use crate::transfer::exclusions::parse_exclusion;
 use crate::transfer::secrets::Secrets;
 
 const PEER_POLL_INTERVAL: Duration = Duration::from_millis(500);
@@ -142,9 +142,7 @@ async fn run_engines(session: &Session, roots: &Roots, arguments: SyncArguments)
             print_diagnostic("note: the running process gets this answer");
             return send_answer(&state_directory, answer);
         };
-        let excluded_keys = add_unit_keys(session, &roots.excluded_keys, &roots.remote, &roots.local).await;
-        let (roots, job_count, format) =
-            (Roots { excluded_keys, ..roots.clone() }, batch.select_job_count()?, session.format);
+        let (roots, job_count, format) = (roots.clone(), batch.select_job_count()?, session.format);
         let handle_notice = Box::new(move |notice: &Notice| notice.print_notice(format));
         let options =
             SyncOptions { history_id, roots, is_single_pass: once, answer: answer.take(), job_count, handle_notice };

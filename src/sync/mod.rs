@@ -52,6 +52,8 @@ pub struct Part {
     pub successor: Option<Box<Part>>,
     /// For a new file of a moved shapefile, the part at its old path.
     pub move_source: Option<Box<Part>>,
+    /// Whether it has the name of a sidecar of an excluded file.
+    pub has_excluded_main_file: bool,
 }
 
 impl Part {

@@ -59,7 +59,7 @@ fn check_registration(directory: &Path, drive_id: &str, roots: &Roots) -> Result
     let Some(Registration { drive_id: other_drive_id, local, remote, excluded_keys }) = read_registration() else {
         return Ok(());
     };
-    let other = Roots { local, remote, excluded_keys };
+    let other = Roots::new(local, remote, excluded_keys);
     let Some([first, second]) = find_shared_paths(roots, &other) else { return Ok(()) };
     let lock_result =
         File::options().write(true).open(directory.join(PROCESS_LOCK_NAME)).map(|file| try_lock_file(&file));
@@ -87,7 +87,7 @@ pub fn open_registered_store(directory: &Path, drive_id: &str, roots: &Roots) ->
         }
     }
     let Some(store) = Store::open(directory)? else { return Ok(None) };
-    let Roots { local, remote, excluded_keys } = roots.clone();
+    let Roots { local, remote, excluded_keys, .. } = roots.clone();
     let local = local.to_string_lossy().into_owned().into();
     let registration = Registration { drive_id: drive_id.to_owned(), local, remote, excluded_keys };
     fs::write(directory.join(REGISTRATION_NAME), serde_json::to_vec(&registration)?).with_context(describe_failure)?;

@@ -32,7 +32,7 @@ pub fn create_roots(
     let excluded_keys = list_excluded_keys(exclusions, &local_paths);
     let [local, _] = local_paths;
     check_local_root(location, &local)?;
-    Ok(Roots { local, remote, excluded_keys })
+    Ok(Roots::new(local, remote, excluded_keys))
 }
 
 fn check_local_root(location: &PeerLocation, path: &Path) -> Result<()> {

@@ -1,12 +1,18 @@
 //! Converts between the keys of a tree, local paths and paths on the drive.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
+use meshdrive_client::shapefile::RECORD_PART_COUNT;
 use meshdrive_core::path::{DrivePath, PathError};
 use meshdrive_platform::{escape_name, unescape_name};
+use parking_lot::Mutex;
 
 use crate::sync::model::keys::{Key, iterate_ancestors, join_key, split_key};
-use crate::sync::model::names::{classify_ignored_file, is_reserved_name};
+use crate::sync::model::names::{
+    classify_ignored_file, is_reserved_name, list_unit_keys, parse_shapefile_part, strip_sidecar_suffix,
+};
 use crate::sync::model::{Kind, Tree};
 
 /// The two directories that are synchronized.
@@ -16,6 +22,8 @@ pub struct Roots {
     pub local: PathBuf,
     pub remote: DrivePath,
     pub excluded_keys: Vec<Key>,
+    /// The files beside `excluded_keys` that have turned out to be sidecars of SQLite.
+    excluded_sidecar_keys: Arc<Mutex<BTreeSet<Key>>>,
 }
 
 /// Returns the spelling of the last name of `key`. The local one comes first, because the drive accepts any.
@@ -31,6 +39,26 @@ fn iterate_names<'a>(tree: &'a Tree, key: &'a str) -> impl Iterator<Item = &'a s
 }
 
 impl Roots {
+    /// A `.shp`, `.shx` or `.dbf` among `excluded_keys` excludes all parts of its shapefile, whether or not they exist.
+    pub fn new(local: PathBuf, remote: DrivePath, excluded_keys: Vec<Key>) -> Self {
+        let expand_key = |key: Key| match parse_shapefile_part(&key) {
+            Some(part) if part.index < RECORD_PART_COUNT => list_unit_keys(&key),
+            _ => vec![key],
+        };
+        let excluded_keys = BTreeSet::from_iter(excluded_keys.into_iter().flat_map(expand_key)).into_iter().collect();
+        Self { local, remote, excluded_keys, excluded_sidecar_keys: Arc::default() }
+    }
+
+    /// Returns whether `key` has the name of a journal, log or log index of an excluded key.
+    pub fn has_excluded_main_file(&self, key: &str) -> bool {
+        strip_sidecar_suffix(key).is_some_and(|main_key| self.excluded_keys.iter().any(|excluded| excluded == main_key))
+    }
+
+    /// Excludes `key`, for which [`Self::has_excluded_main_file`] holds, until the process ends.
+    pub fn exclude_sidecar(&self, key: Key) {
+        self.excluded_sidecar_keys.lock().insert(key);
+    }
+
     pub fn get_local_path(&self, tree: &Tree, key: &str) -> PathBuf {
         let mut path = self.local.clone();
         path.extend(iterate_names(tree, key).map(escape_name));
@@ -65,5 +93,6 @@ impl Roots {
     pub fn is_excluded(&self, key: &str) -> bool {
         let is_listed = |key: &str| self.excluded_keys.iter().any(|excluded| excluded == key);
         iterate_ancestors(key).chain([key]).any(|key| is_listed(key) || is_reserved_name(split_key(key).1))
+            || self.has_excluded_main_file(key) && self.excluded_sidecar_keys.lock().contains(key)
     }
 }

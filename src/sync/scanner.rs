@@ -128,6 +128,7 @@ impl Scanner {
             [node.local.as_ref().map(|local| &local.name), node.record.as_ref().map(|record| &record.remote.name)];
         if self.roots.is_excluded(&key) {
             self.exclusions.record_entry(&key, &path);
+            self.set_entry(tree, key, None);
         } else if self.problems.contains_key(&key) || known_names.into_iter().flatten().any(|known| known != name) {
             // Only the directory shows which spellings exist.
             self.rescan_directory(tree, parent);
@@ -195,6 +196,7 @@ impl Scanner {
     fn observe_entry(&mut self, tree: &mut Tree, key: Key, name: &str, path: &Path, depth: Depth) {
         let create_entry = |(kind, stamp)| LocalEntry { name: name.to_owned(), kind, stamp };
         let result = inspect_path(path).and_then(|state| {
+            let state = state.filter(|(kind, _)| *kind != Kind::Sidecar || !self.roots.has_excluded_main_file(&key));
             if let Some(excluded_key) = state.and_then(|(_, stamp)| self.exclusions.find_excluded_key(&key, path, stamp.identity)) {
                 return Err(io::Error::other(format!(
                     "it was excluded as {excluded_key} before a rename; change that --exclude option, or remove it to save this"

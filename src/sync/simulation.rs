@@ -114,7 +114,7 @@ impl SimulatedSync {
         };
         let options = SyncOptions {
             history_id: String::new(),
-            roots: Roots { local: peer.directory.join("work"), remote: DrivePath::ROOT, excluded_keys: Vec::new() },
+            roots: Roots::new(peer.directory.join("work"), DrivePath::ROOT, Vec::new()),
             is_single_pass: true,
             answer: Some(Answer::Confirm),
             job_count: 8,

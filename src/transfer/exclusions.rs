@@ -42,22 +42,6 @@ pub fn list_excluded_keys(exclusions: &[DrivePath], local_paths: &[PathBuf]) -> 
     keys.into_iter().collect()
 }
 
-/// Returns `keys`, which are relative to both roots, with those that [`ExcludedPaths::add_unit_parts`] adds.
-pub async fn add_unit_keys(
-    session: &Session,
-    keys: &[String],
-    remote_root: &DrivePath,
-    local_root: &Path,
-) -> Vec<String> {
-    let mut excluded = ExcludedPaths::default();
-    excluded.add_keys(keys, remote_root);
-    excluded.add_unit_parts(session, remote_root, local_root).await;
-    let depth = remote_root.iterate_names().count();
-    let part_keys =
-        excluded.paths.iter().filter_map(|path| Some(path.fold().splitn(depth + 1, '/').last()?.to_owned()));
-    BTreeSet::from_iter(part_keys.chain(keys.iter().cloned())).into_iter().collect()
-}
-
 /// Returns the existing entry below `root` to which `names` lead, without regard to letter case.
 fn find_local_path<'a>(root: &Path, mut names: impl Iterator<Item = &'a str>) -> Option<PathBuf> {
     names.try_fold(root.to_owned(), |directory, name| {
@@ -80,10 +64,7 @@ impl ExcludedPaths {
     /// Adds the exclusions of the tree at `remote_root`, whose local directory the user has named `local_root`.
     pub fn add_tree(&mut self, options: &ExclusionOptions, remote_root: &DrivePath, local_root: &Path) {
         let local_paths = Vec::from_iter(std::path::absolute(local_root).into_iter().chain(local_root.canonicalize()));
-        self.add_keys(&list_excluded_keys(&options.exclude, &local_paths), remote_root);
-    }
-
-    fn add_keys(&mut self, keys: &[String], remote_root: &DrivePath) {
+        let keys = list_excluded_keys(&options.exclude, &local_paths);
         let join_key = |key: &String| key.split('/').try_fold(remote_root.clone(), |path, name| path.join(name)).ok();
         self.paths.extend(keys.iter().filter_map(join_key));
     }

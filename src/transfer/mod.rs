@@ -17,7 +17,7 @@ pub mod progress;
 pub mod respelling;
 pub mod resumable_file;
 pub mod secrets;
-mod sidecars;
+pub mod sidecars;
 pub mod tree_origin;
 pub mod upload;
 

@@ -137,6 +137,7 @@ impl Engine {
             removed_record: None,
             successor: None,
             move_source: None,
+            has_excluded_main_file: self.roots.has_excluded_main_file(key),
         })
     }
 
@@ -145,7 +146,7 @@ impl Engine {
         self.executor.store.save_records(&mut self.tree)?;
         while self.jobs.tasks.len() < self.jobs.max_count
             && self.next_scan_time.is_some()
-            && let Some(Job { action, mut parts }) = self.jobs.queue.pop_front()
+            && let Some(Job { mut action, mut parts }) = self.jobs.queue.pop_front()
         {
             if self.is_waiting_for_drive(&action.get_keys()[0]) {
                 action.get_keys().iter().for_each(|key| _ = self.jobs.busy_keys.remove(key));
@@ -157,9 +158,17 @@ impl Engine {
                 continue;
             }
             self.record_departures(&action)?;
-            if let Action::Push(_) = action {
+            if let Action::Push(keys) = &mut action {
                 self.link_parts(&mut parts)?;
                 self.link_move_sources(&mut parts);
+                // The push may delete these files too.
+                let source_keys =
+                    Vec::from_iter(parts.iter().flat_map(|part| &part.move_source).map(|it| it.key.clone()));
+                if !source_keys.is_empty() {
+                    self.record_departures(&Action::Push(source_keys.clone()))?;
+                    self.jobs.busy_keys.extend(source_keys.iter().cloned());
+                    keys.extend(source_keys);
+                }
             }
             let executor = self.executor.clone();
             self.jobs.tasks.spawn(async move {
@@ -188,7 +197,8 @@ impl Engine {
 
     fn finish_job(&mut self, (action, result): (Action, Result<Effects>)) -> Result<()> {
         let error = match result {
-            Ok(Effects { updates, notices, created_paths, renamed_files }) => {
+            Ok(Effects { updates, notices, created_paths, renamed_files, excluded_keys }) => {
+                excluded_keys.into_iter().for_each(|key| self.roots.exclude_sidecar(key));
                 self.delays.failures.remove(&action.get_keys()[0]);
                 for mut update in updates {
                     if let Update::Record(key, Some(record)) = &mut update {

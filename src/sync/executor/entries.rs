@@ -3,9 +3,13 @@
 use std::{fs, slice};
 
 use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use futures::{StreamExt, stream};
 use meshdrive_client::retry_write;
 use meshdrive_client::shapefile::{MAIN_PART, PartName};
-use meshdrive_core::interface::{Consistency, DriveError, MoveRequest, WriteOptions};
+use meshdrive_core::interface::{
+    Attributes, Consistency, DriveError, FileSetPart, MoveRequest, PartChange, WriteOptions,
+};
 use meshdrive_platform::{escape_name, rename_file, rename_no_replace, sync_directory};
 
 use super::units::{Sharing, check_local_parts};
@@ -42,7 +46,52 @@ pub fn remove_record(part: &Part) -> Effects {
     Effects { updates: vec![Update::Record(part.key.clone(), None)], notices, ..Effects::default() }
 }
 
+/// Returns whether the `parts` of a push are a moved shapefile that takes the place of no removed one. Such a replacement
+/// needs the evidence of a save.
+pub fn is_shapefile_move(parts: &[Part]) -> bool {
+    parts.iter().any(|part| part.move_source.is_some()) && parts.iter().all(|part| part.removed_record.is_none())
+}
+
 impl Executor {
+    /// Moves the [`Part::move_source`] of each of `parts` in one transaction, so that their histories go on. A later push
+    /// saves an edit that came with the move.
+    pub(super) async fn move_remote_shapefile(&self, parts: &[Part]) -> Result<Effects> {
+        let moves = Vec::from_iter(parts.iter().filter_map(|to| {
+            let from = to.move_source.as_deref()?;
+            Some((from, from.node.record.as_ref()?, to))
+        }));
+        check_local_parts(parts, Sharing::Readers)?;
+        check_local_parts(&Vec::from_iter(moves.iter().map(|(from, ..)| (*from).clone())), Sharing::Readers)?;
+        let parent_id = self.prepare_creation(&parts[0]).await?;
+        let create_change = |part: &Part, change| FileSetPart {
+            path: part.remote_path.clone(),
+            base_etag: part.get_remote_etag(),
+            lease_epoch: part.lease_epoch,
+            attributes: Attributes::default(),
+            change,
+            body: Bytes::new().into(),
+        };
+        let write_changes = |options| {
+            let mut changes = Vec::new();
+            for (from, Record { remote, .. }, to) in &moves {
+                let copy = PartChange::Copy { file_id: remote.file_id, version: remote.version };
+                changes.extend([Ok(create_change(to, copy)), Ok(create_change(from, PartChange::Delete))]);
+            }
+            self.drive.write_file_set(stream::iter(changes).boxed(), options)
+        };
+        let options = WriteOptions { parent_id, timeout: self.timeout, ..WriteOptions::default() };
+        let (versions, mut effects) = (retry_write(options, write_changes).await?, Effects::default());
+        for ((from, record, to), [moved, deletion]) in moves.into_iter().zip(versions.as_chunks().0) {
+            let remote = RemoteEntry { name: to.get_name().to_owned(), ..record.follow_rename(moved.clone().into()) };
+            effects.updates.extend(move_records(&from.key, &to.key, Record { remote, ..record.clone() }));
+            effects
+                .updates
+                .extend([to.create_observation(Some(moved.clone())), from.create_observation(Some(deletion.clone()))]);
+            effects.notices.push(Notice::new(Change::SavedRename { from: from.spell_path(&record.remote.name) }, to));
+        }
+        Ok(effects)
+    }
+
     pub(super) async fn record_move(&self, from: &Part, to: &Part) -> Result<Effects> {
         if let Some(effects) = self.refute_rename(from, to).await? {
             return Ok(effects);

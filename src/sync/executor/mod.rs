@@ -4,6 +4,7 @@ mod destinations;
 mod directories;
 mod entries;
 mod evidence;
+mod excluded_sidecars;
 mod possessions;
 mod pull;
 mod push;
@@ -23,6 +24,7 @@ use meshdrive_core::ids::DirectoryId;
 use meshdrive_core::interface::{Consistency, Drive, FileId, ReadOptions, VersionInfo, WriteOptions};
 pub use units::recover_database;
 
+use self::entries::is_shapefile_move;
 use super::Part;
 use super::peer::PeerControl;
 use super::report::Notice;
@@ -68,6 +70,8 @@ pub struct Effects {
     pub created_paths: Vec<PathBuf>,
     /// The files that it has deleted here, with the file to which a colleague's renames lead.
     pub renamed_files: Vec<(Key, FileId)>,
+    /// The sidecars of excluded databases, which it has left alone.
+    pub excluded_keys: Vec<Key>,
 }
 
 pub struct Executor {
@@ -82,9 +86,13 @@ pub struct Executor {
 }
 
 impl Executor {
-    /// Performs `action`, which has one of `parts` for each of its keys.
+    /// Performs `action`, which has one of `parts` for each of its keys, except those of a [`Part::move_source`].
     pub async fn perform_action(&self, action: &Action, parts: &[Part]) -> Result<Effects> {
+        if let Some(effects) = self.exclude_sidecars(parts).await? {
+            return Ok(effects);
+        }
         match action {
+            Action::Push(_) if is_shapefile_move(parts) => self.move_remote_shapefile(parts).await,
             Action::Push(_) => self.push_unit(parts).await,
             Action::Pull(_) => self.pull_unit(parts).await,
             Action::MoveRemote(_) => self.move_remote_entry(&parts[0], &parts[1]).await,

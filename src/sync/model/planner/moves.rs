@@ -23,8 +23,8 @@ fn may_be_recorded_directory(tree: &Tree, key: &str) -> bool {
     !tree.get_node(key).has_remote_change() || tree.get_unlisted_keys().contains(key) || has_recorded_child(tree, key)
 }
 
-/// Returns whether several parts of the shapefile of `key` have left the local directory. The drive has no move of
-/// several files, so they are saved in one transaction, and deleted in another.
+/// Returns whether several parts of the shapefile of `key` have left the local directory. They do not move one at a
+/// time: the push of the new paths moves them all.
 fn is_shapefile_moved(tree: &Tree, key: &str) -> bool {
     let is_missing = |key: &&Key| tree.get_node(key).match_kind(Kind::File) == [false, true, true];
     parse_shapefile_part(key).is_some() && list_unit_keys(key).iter().filter(is_missing).count() > 1
