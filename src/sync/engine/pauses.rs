@@ -222,6 +222,9 @@ impl Engine {
             ))
         } else if let Some(cause) = self.find_root_refusal().filter(|_| !self.is_single_pass) {
             Some(format!("{cause}. The files in {local_path} stay as they are"))
+        } else if self.jobs.busy_keys.iter().any(|key| self.pauses.guard.has_started_change(key)) {
+            // An admin may start a restore once the pause is reported, so no earlier job may still change the drive.
+            None
         } else if self.pauses.guard.is_paused() {
             // The pause of an earlier process has no counts until the first plan.
             let changes = match self.pauses.guard.count_held_changes() {

@@ -111,6 +111,14 @@ impl MassChangeGuard {
         !self.pausing_keys.is_empty()
     }
 
+    /// Returns whether the held deletion or overwrite of `key` was allowed to start before the pause began.
+    pub fn has_started_change(&self, key: &Key) -> bool {
+        self.limits
+            .iter()
+            .zip(&self.held_keys)
+            .any(|(limit, keys)| keys.contains(key) && limit.start_times.contains_key(key))
+    }
+
     /// Returns the files whose changes have caused the pause.
     pub fn get_pausing_keys(&self) -> &HashSet<Key> {
         &self.pausing_keys
