@@ -52,7 +52,7 @@ impl Request for RequestPermits {
     type Reply = PermitReply;
 }
 
-/// Tells the admission server that a write has ended.
+/// Tells the admission server that a write has ended. As a call without a permit, it tests whether a server answers.
 #[derive(Serialize, Deserialize)]
 pub(super) struct ReportWrites {
     pub permit: Option<PermitId>,

@@ -17,7 +17,8 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::channel::oneshot::Receiver;
-use futures::future::{Either, select};
+use futures::future::{Either, pending, select};
+use futures::stream::{FuturesUnordered, StreamExt};
 use meshdrive_core::environment::{Environment, MonotonicTime};
 use meshdrive_core::ids::PeerId;
 use meshdrive_roster::RosterStore;
@@ -40,8 +41,10 @@ const CONGESTION_LIFETIME: Duration = Duration::from_secs(2);
 const MAX_HOLD_TIME: Duration = Duration::from_millis(200);
 /// How late the admission server may answer, besides the round trips and the last queueing delay.
 const REPLY_MARGIN: Duration = Duration::from_secs(1);
-/// A server that has not answered is not the admission server for this long.
+/// A server that has not answered is not the admission server for this long. Its substitute is kept as long.
 const FAILURE_LIFETIME: Duration = Duration::from_secs(5);
+/// The search for a substitute doubles the number of probed servers at this interval.
+const PROBE_INTERVAL: Duration = Duration::from_millis(250);
 /// How often a pending request checks that its server is still the admission server.
 const SELECTION_INTERVAL: Duration = Duration::from_millis(100);
 /// A peer also asks before it writes if it has this many writes, and none has ended for `CONGESTION_DELAY`.
@@ -102,6 +105,8 @@ struct WriterState {
     /// See [`WriterLoad::base_delay`].
     base_delay: Duration,
     failure_times: BTreeMap<PeerId, MonotonicTime>,
+    /// The last result of [`WriteAdmission::find_substitute`].
+    substitute: Option<(PeerId, MonotonicTime)>,
     /// The refusals since the last pause of `REPORT_LIFETIME` between two, and the time of the last.
     refusals: (u64, MonotonicTime),
 }
@@ -265,12 +270,17 @@ impl WriteAdmission {
     /// Returns the first healthy server of this site, or else of any site. A slow link affords no further round trip.
     ///
     /// An overloaded server is often suspect, so one that limits this peer's writes is kept until a call to it fails.
+    /// A recent substitute takes precedence. If that is no candidate, the result is `None`, and writes need no permit.
     fn select_server(&self) -> Option<PeerId> {
         let (topology, now) = (self.roster.get_topology(), self.environment.get_time());
         let may_leave_site = topology.is_well_connected(topology.local_peer);
         let servers = topology.iterate_servers().map(|server| server.id);
         let remote_servers = servers.filter(|&server| may_leave_site && topology.is_well_connected(server));
-        let candidates = topology.get_site_servers(topology.local_site).iter().copied().chain(remote_servers);
+        let mut candidates = topology.get_site_servers(topology.local_site).iter().copied().chain(remote_servers);
+        let substitute = self.state.lock().substitute.filter(|&(_, time)| now < time + FAILURE_LIFETIME);
+        if let Some((substitute, _)) = substitute {
+            return candidates.find(|&server| server == substitute);
+        }
         let limiting_server = self.state.lock().get_limiting_server(now);
         let mut best_candidate = None;
         for server in candidates {
@@ -315,6 +325,7 @@ impl WriteAdmission {
     /// Keeps one request open until no write waits. So its cost to the server does not grow with the offered load.
     ///
     /// Nothing is admitted while no server answers: collapsed servers are silent too, and unreachable ones save nothing.
+    /// That covers every server of the drive, because [`Self::call_server`] searches all of them for a substitute.
     async fn request_permits(self: Arc<Self>) {
         let environment = &self.environment;
         loop {
@@ -325,7 +336,9 @@ impl WriteAdmission {
                     state.is_requesting = false;
                     return;
                 };
-                (first_arrival_time, state.limiting_server.map_or(MonotonicTime::ZERO, |(_, time)| time))
+                // The wait for a server that has a substitute shows no congestion. The duration of the probe may.
+                let replies = state.limiting_server.into_iter().chain(state.substitute);
+                (first_arrival_time, replies.map(|(_, time)| time).max().unwrap_or_default())
             };
             let Some(server) = self.select_server() else {
                 self.admit_all_writes();
@@ -354,6 +367,8 @@ impl WriteAdmission {
     }
 
     /// Returns `None` if the call fails, or another server has become the admission server.
+    ///
+    /// Once the reply is late or the call has failed, it races a search for a substitute.
     async fn call_server(&self, server: PeerId, longest_wait: Duration) -> Option<PermitReply> {
         let environment = &self.environment;
         let previous_server = self.state.lock().get_limiting_server(environment.get_time());
@@ -371,12 +386,45 @@ impl WriteAdmission {
             }
         };
         let reply = environment.call(server, &request, MAX_HOLD_TIME + REPLY_MARGIN + delay * 2);
-        let Either::Left((result, _)) = select(reply, pin!(replacement)).await else { return None };
-        if let Err(error) = &result {
-            tracing::debug!(%server, %error, "the admission server has not answered");
-            self.state.lock().failure_times.insert(server, environment.get_time());
+        let mut search = pin!(async {
+            environment.sleep(environment.get_remaining_time(due_time + MAX_HOLD_TIME)).await;
+            self.find_substitute(server).await
+        });
+        let substitute = match select(select(reply, pin!(replacement)), &mut search).await {
+            Either::Left((Either::Left((Ok(reply), _)), _)) => return Some(reply),
+            Either::Left((Either::Right(_), _)) => return None,
+            Either::Left((Either::Left((Err(error), _)), _)) => {
+                tracing::debug!(%server, %error, "the admission server has not answered");
+                self.state.lock().failure_times.insert(server, environment.get_time());
+                environment.run_with_timeout(MAX_SAMPLE, search).await.ok()
+            }
+            Either::Right((substitute, _)) => Some(substitute),
+        };
+        self.state.lock().substitute = substitute;
+        None
+    }
+
+    /// Returns the first server besides `late_server` to answer a probe, and when that was sent, or stays pending.
+    ///
+    /// Every acceptor is a server, so this finds one whenever a write could commit without `late_server`.
+    async fn find_substitute(&self, late_server: PeerId) -> (PeerId, MonotonicTime) {
+        let (environment, topology) = (&self.environment, self.roster.get_topology());
+        let mut servers = Vec::from_iter(topology.iterate_servers().map(|it| it.id).filter(|&id| id != late_server));
+        servers.sort_by_key(|&id| ((self.is_suspect)(id), !topology.is_local(id), !topology.is_well_connected(id)));
+        let load = WriterLoad { base_delay: self.state.lock().base_delay, ..WriterLoad::default() };
+        let probe = &ReportWrites { permit: None, load };
+        let probes = servers.into_iter().enumerate().map(|(index, server)| async move {
+            environment.sleep(PROBE_INTERVAL * (index + 1).ilog2()).await;
+            let send_time = environment.get_time();
+            environment.call(server, probe, FAILURE_LIFETIME).await.map(|()| (server, send_time))
+        });
+        let mut probes = FuturesUnordered::from_iter(probes);
+        while let Some(result) = probes.next().await {
+            if let Ok(substitute) = result {
+                return substitute;
+            }
         }
-        result.ok()
+        pending().await
     }
 
     /// Records that `server` has answered a request of `start_time` with a limit, after holding it for `hold_time`.

@@ -10,6 +10,8 @@ use meshdrive_core::ids::PeerId;
 use meshdrive_core::interface::{
     Consistency, DEFAULT_TIMEOUT, Drive, DriveError, DriveResult, ReadOptions, WriteMode, WriteOptions,
 };
+use meshdrive_core::roster::LinkClass;
+use meshdrive_roster::SiteSettings;
 use meshdrive_simenv::{Message, Simulation, Verdict};
 
 use super::{ROUND_TRIP, build_topology, parse_path, separate_sites, start_topology};
@@ -172,4 +174,74 @@ fn saves_without_congestion_send_no_message_for_admission() {
     });
     let calls = simulation.block_on(offer_load(&cluster, &list_writers(3), CAPACITY / 2, SECOND * 2, save_file));
     assert!(calls.iter().all(|call| call.result.is_ok()));
+}
+
+/// Checks that a laptop keeps saving after `inject_fault`, which gets it and the servers of its site, for each link class.
+fn check_saves_without_site_servers(inject_fault: fn(&Simulation, PeerId, Vec<PeerId>)) {
+    for link in [LinkClass::Fibre, LinkClass::Starlink] {
+        let (simulation, topology) = (Simulation::new(1), Topology { laptop_count: 3, ..build_topology(12, 2) });
+        let (cluster, laptop) = (start_topology(&simulation, topology), PeerId(14));
+        let (admin, site) = (cluster.get_services(PeerId(0)).unwrap(), topology.get_site(laptop));
+        let settings = SiteSettings { link: Some(link), inbound: None };
+        simulation.block_on(admin.membership.change_site(&format!("site-{site}"), settings)).unwrap();
+        separate_sites(&simulation, &cluster);
+        simulation.block_on(run_write(&cluster, laptop, "first".to_owned(), save_file)).result.unwrap();
+        let site_servers = topology.list_servers().into_iter().filter(|&server| topology.get_site(server) == site);
+        inject_fault(&simulation, laptop, site_servers.collect());
+        let retry_budget = &cluster.get_services(laptop).unwrap().environment.retry_budget;
+        retry_budget.extend_congestion(simulation.get_time(), SECOND);
+        let calls = simulation.block_on(offer_load(&cluster, &[laptop], 20, SECOND * 15, save_file));
+        let failures = Vec::from_iter(calls.iter().filter(|call| call.result.is_err()));
+        assert!(failures.is_empty(), "{link:?}: {} saves failed, first {:?}", failures.len(), failures[0]);
+    }
+}
+
+#[test]
+fn saves_are_admitted_after_the_servers_of_their_site_crash() {
+    check_saves_without_site_servers(|simulation, _, servers| {
+        servers.into_iter().for_each(|server| simulation.crash_peer(server));
+    });
+}
+
+#[test]
+fn saves_are_admitted_while_the_servers_of_their_site_are_paused() {
+    check_saves_without_site_servers(|simulation, _, servers| {
+        servers.into_iter().for_each(|server| simulation.pause_peer(server));
+    });
+}
+
+#[test]
+fn saves_are_admitted_during_a_partition_from_the_servers_of_their_site() {
+    check_saves_without_site_servers(|simulation, laptop, servers| simulation.partition_network(&[laptop], &servers));
+}
+
+#[test]
+fn saves_are_admitted_while_the_admission_server_is_slow() {
+    check_saves_without_site_servers(|simulation, _, servers| {
+        simulation.set_message_filter(move |message| match message.source == servers[0] {
+            true => Verdict::Delay(SECOND),
+            false => Verdict::Deliver,
+        });
+    });
+}
+
+#[test]
+fn light_load_is_not_refused_during_or_after_a_pause_of_its_site_far_from_the_others() {
+    let (simulation, topology) = (Simulation::new(1), Topology { laptop_count: 12, ..build_topology(9, 8) });
+    let cluster = start_topology(&simulation, topology);
+    let peers = (0..topology.get_joining_peer().0).map(PeerId);
+    for (first, second) in peers.flat_map(|first| (0..first.0).map(move |second| (first, PeerId(second)))) {
+        let is_local = topology.get_site(first) == topology.get_site(second);
+        simulation.set_latency(first, second, Duration::from_micros(if is_local { 300 } else { 145_000 }));
+    }
+    simulation.run_for(DEFAULT_TIMEOUT * 3);
+    let laptops = [9, 12, 15, 18].map(PeerId);
+    simulation.block_on(offer_load(&cluster, &laptops, 2, SECOND * 10, save_file));
+    for server in [0, 3, 6].map(PeerId) {
+        simulation.schedule_action(SECOND * 2, move |world| world.pause_peer(server));
+        simulation.schedule_action(SECOND * 10, move |world| world.resume_peer(server));
+    }
+    let calls = simulation.block_on(offer_load(&cluster, &laptops, 30, SECOND * 20, save_file));
+    let failures = Vec::from_iter(calls.iter().filter(|call| call.result.is_err()));
+    assert!(failures.is_empty(), "{} saves failed: {:?} to {:?}", failures.len(), failures[0], failures.last());
 }
