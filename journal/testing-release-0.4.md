@@ -44,3 +44,23 @@ A third tester had 8 minutes for the fixes in this table, and found two regressi
 ## Simulated schedules
 
 At 7abfecf5, 4 of 3,642 home schedules among the seeds 1000010000 to 1000160000 failed. [Their causes are fixed](bugs/home-schedules-of-0.4.md).
+
+## After the changes to speed
+
+Three new testers had 20 to 37 minutes each, on a machine with a load average of 70 to 240.
+
+| Part | What held | Finds |
+| --- | --- | --- |
+| The store's deferred commits, appends, new directories, gossip above 32 servers | 3,450 confirmed saves through power losses and full disks; 10,000 appends, each once; 850 rounds of racing creates | None. A lead: when another program fills the disk, the deferred commit uses half of the 16 MiB reserve. |
+| Transactions in one round trip, admission, watchers | 10,586 recorded calls under faults; none of 3,833 refused writes was saved | Two regressions of [admission](admission.md): a dead server stopped the saves of a slow site, and a pause of a site's servers caused refusals at a light load. |
+| Moves, stale saves, tokens, the mount | Upgrades from both earlier builds; tokens after a removal | Six, of which four lost a colleague's work and two were in new code. [bugs/](bugs) has their fixes. |
+
+They reviewed the changed tests. Two notes stand: `damaged_disks.rs` no longer combines a kill with the damage, and the test of `/v1/replicas` now expects access lists instead of a refusal of all but admins.
+
+The first whole CI run shared that machine, at a load average of up to 360. Three tests failed:
+
+| Test | Cause |
+| --- | --- |
+| `admin_sees_and_undoes_a_mass_change_…` | [A bug of `sync`](bugs/sync-saves-after-reported-pause.md) |
+| `min_record_lifetime_collects_metadata`: 229 bytes, with a limit of 200 | Probably the load, since it measures after a fixed 60 s. A rerun gave 123 bytes, and 117 for 6a77c4d9. |
+| `passes_after_appends_use_cpu` exceeded its 295 s | Probably the load: 270 s of it are fixed. 2,000 of its appends took 10.7 s, and 11.1 s with 6a77c4d9. |
