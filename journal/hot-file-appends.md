@@ -101,3 +101,32 @@ With laptops 700 ms from every server, 60 simultaneous appends take 3.8 s instea
 
 In a closed volume the batcher is the last writer. If that wrote long ago it may be offline, and a log that refuses everybody would get no new one. Such appends therefore compete directly for 6 round trips, as before.
 This is a precaution from reading the code: `simultaneous_appends_do_not_wait_for_a_last_writer_that_has_left` has only 6 writers, and passes without it.
+
+## A few overlapping appends
+
+At full size, 9865c5f1 took 389 to 547 ms for three appends that overlapped an overwrite and each other. The slowest single append of 6a77c4d9 took 347 ms. The last of 6 simultaneous appends took 538 ms instead of 945.
+The end times suggest that all these went through the batcher: a batch of one, and the rest about 140 ms later. That build still counted overwrites as contention. The run has no trace of them.
+
+The simulator showed a worse case. The last of 3 appends loses two slots, and proposes again after about 5.5 round trips. The timeout of 6 round trips then dropped that proposal while its votes were on their way back.
+The batcher could only find it decided, and the author needed two reads besides: 8 round trips in all. Now a first attempt waits until 3 round trips after its last proposal. `append_whose_proposal_is_in_flight_is_not_forwarded` counts that.
+
+`print_durations_of_overlapping_appends` gives p50 / p90 / the maximum in ms, for 40 rounds of saves that begin within one round trip, with up to 5 ms of jitter:
+
+| Saves | Before | Before, and a rival's vote answers with a promise, as in 6a77c4d9 | **With the wait** |
+| --- | --- | --- | --- |
+| 2 appends | 91 / 156 / 169 | 118 / 155 / 240 | 91 / 155 / 168 |
+| An overwrite and 1 | 131 / 142 / 151 | 127 / 143 / 261 | 130 / 141 / 150 |
+| An overwrite and 2 | 203 / 300 / 357 | 200 / 274 / 306 | 203 / 299 / 356 |
+| 3 appends | 158 / 319 / 944 | 154 / 291 / 900 | 155 / 320 / **416** |
+| An overwrite and 3 | 278 / 890 / 1,000 | 248 / 821 / 1,000 | 272 / **439** / **697** |
+| 4 appends | 352 / 922 / 1,000 | 419 / 608 / 932 | 407 / **606** / 1,029 |
+| 6 appends | 522 / 609 / 966 | 513 / 615 / 1,000 | 539 / 616 / 1,016 |
+
+Each 1,000 is rounded to whole seconds. The first guess, that the new handling of [split votes](split-votes.md) was the cause, was wrong: the middle column has the same tail.
+The first fix let every attempt wait. 200 appends to a missing file then took 25.9 round trips, and failed their test's bound of 25. So an attempt that the acceptors cannot refuse for contention does not wait.
+
+Not fixed:
+
+- A loser whose rival has 4 fast votes asks the acceptors for the slot, which costs one round trip. The answers with those votes go to its election instead of the assembly of a certificate. That was seen in traces, and not measured alone.
+- Two writers that lost the same slot propose again within a few milliseconds, and split the next one.
+- A forwarded append takes at least 5 round trips: the refusal, the author's read, the way to the batcher and back, and its Prepare and Accept. The maximum of 1 s with 4 and 6 appends was not examined.

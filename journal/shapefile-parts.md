@@ -67,6 +67,16 @@ A batch leaves one no-op for each part instead of one in the `.shp`'s log. As af
 - Batches have the parts of one peer, and no deletions, copies or content with receipts, as above 4 MiB.
 - A rename still takes 2 round trips, so a save by rename takes 3. Its destination needs receipts before the primary can leave.
 
+## At full size
+
+The office load on 120 servers and 2,280 laptops had 39 uploads with 9865c5f1. **Overwrites are slower than the table above says**, where one laptop replaces its own files. Here another laptop does.
+A new `.shp` typically took 72 to 110 ms, and an overwritten one 140 to 170 ms, which its parts wait for. If a part overtook the `.shp`, that took up to 294 ms.
+
+One overwrite took 165, 469, 856 and 905 ms for its four parts. The steps of about 0.4 s fit an aborted batch, after which each part commits alone under the lock of the `.shp`. The run has no trace that would show it.
+
+The simulator shows both, with the same sizes, 5 to 34 ms between the parts, and up to 10 ms of jitter. In 30 uploads of new files, the slowest part took 126 to 175 ms. In 30 overwrites from another laptop it took
+152 to 315 ms, and once 463 ms, beside parts of 335 and 397 ms. Neither cause was found, and nothing was changed.
+
 ## A failure that the new timing revealed
 
 `listings_of_a_lagging_pin_have_whole_transactions` failed at seed 4, and at 2 of 600 seeds, against 0 of 600 with the old timing. The cause was in the pin: `find_earlier_state` took a returned part that the laptop

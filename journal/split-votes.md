@@ -69,6 +69,29 @@ for one shared path, and is missed with 100.
 
 Concurrent `mkdir` calls with idempotency keys for one existing directory still commit a no-op each. That was read, not measured.
 
+## At full size
+
+With 9865c5f1 on 120 servers and 2,280 laptops, 240 such saves took 2.4 s once, and 0.9 to 1.5 s in repeats. 60 took 0.41 s. **None of this is fixed.**
+
+**The files' second attempts were classic.** In one site's message trace of a repeat, all 5 writers knew the directories after 0.44 s. Each then sent a Prepare, asked for receipts 0.21 s later, and was done
+after 0.80 s. By count, a fast attempt would have saved 0.29 s. The probable cause is suspicion: servers began to send reports of suspects 0.20 s after the start, and a writer makes no fast attempt while 3 of 5 acceptors are suspect.
+All 240 files have the same acceptors, and a report holds for 6 s. The trace does not name the suspects.
+In the simulator, false reports of 8 of the 10 servers raised 40 saves from 311 ms and 20 Prepares to 581 to 640 ms and 235 to 250 Prepares. A fix would let a writer's own recent answer from an acceptor outweigh a report.
+
+**The 2.4 s are not explained.** One save ended after 117 ms, so one writer won every slot, and no vote was split. 38 others ended after 1.3 to 1.5 s, and the rest after 2.2 to 2.6 s. That run has no trace.
+Two timers would fit the first step: the winner settles its intents after 1 s, and an acceptor completes a vote after 0.8 to 1.2 s. So would a lost handshake, since the laptops had few open connections.
+
+The guess that late answers fire the timers of this design was wrong in the simulator. Neither the wait for a slot's resolver nor that for a rival's directory expired in any of these runs:
+
+| Run | Last save, ms |
+| --- | --- |
+| 40 writers of 4 KiB | 311 |
+| The same, with each answer to a FastAccept up to 100 or 300 ms late | 490 to 548, and about 1,000 |
+| One of them begins 40 ms early, and wins every slot; with answers up to 0, 100 or 300 ms late | 167, 323, 643 |
+| 120 writers, with each message up to 10, 50 or 150 ms late, 5 rounds each | 454 to 471, about 1,000, and 2,000 to 3,000 |
+
+So the duration grows with the delay of each of about 12 successive messages. The simulated fleet has one server at each site, where nobody reports suspects, and its connections need no handshake.
+
 ## Safety
 
 Three rules are new, and each has a mutation that its scenario detects: the attestation before a writer adopts a rival's directories, the fast vote after an aborted intent, and the proof of an abort.

@@ -20,6 +20,8 @@ use crate::saving::{CONTENTION_PERIOD, FileSaver};
 
 /// A writer that has waited this many round trips for its exclusive period is behind several others.
 const MAX_QUEUE_ROUND_TRIPS: u32 = 6;
+/// It still waits this many round trips after its last fast proposal, whose votes and classic Accept take 2.
+const PROPOSAL_ROUND_TRIPS: u32 = 3;
 /// An append of up to this length may be forwarded from any link.
 const MAX_SHORT_APPEND_BYTES: usize = 256 << 10;
 /// A longer one may be forwarded if the uplink sends it in this time, because it may be sent twice.
@@ -61,7 +63,7 @@ enum Forwarding {
 struct ExitRule {
     /// The acceptors report that the log is contended.
     on_contention: bool,
-    /// It has waited for [`MAX_QUEUE_ROUND_TRIPS`].
+    /// It has waited for [`MAX_QUEUE_ROUND_TRIPS`]. With `on_contention`, it also waits for a proposal in flight.
     on_delay: bool,
 }
 
@@ -197,15 +199,26 @@ impl FileSaver {
     ) -> DriveResult<DirectCommit> {
         let mut chunker = self.uploader.open_body(body.clone().into(), &WriteMode::Append, write.get_timeout()).await?;
         let mut content = self.stage_content(write, head, WriteMode::Append, &mut chunker, true).await?;
-        let find_open_slot = content.watch_first_attempt();
+        let (find_open_slot, get_proposal_time) = (content.watch_first_attempt(), content.watch_proposal_time());
         let queue_wait = if exit_rule.on_contention { QueueWait::UnlessContended } else { QueueWait::WithinTimeout };
         let result = {
             let mut commit = pin!(self.commit_content(write, &mut content, timeout, queue_wait));
-            let max_delay = self.estimate_round_trip(write.get_file_key()) * MAX_QUEUE_ROUND_TRIPS;
-            match self.environment.run_with_timeout(max_delay, &mut commit).await {
-                Ok(result) => Some(result),
-                Err(_) if exit_rule.on_delay && find_open_slot().is_some() => None,
-                Err(_) => Some(commit.await),
+            let round_trip = self.estimate_round_trip(write.get_file_key());
+            let mut delay = round_trip * MAX_QUEUE_ROUND_TRIPS;
+            loop {
+                match self.environment.run_with_timeout(delay, &mut commit).await {
+                    Ok(result) => break Some(result),
+                    Err(_) if exit_rule.on_delay && find_open_slot().is_some() => {}
+                    Err(_) => break Some(commit.await),
+                }
+                // Unless the acceptors report a crowd, a proposal in flight is usually decided. A batcher would take 8
+                // round trips to report that.
+                let proposal_time = get_proposal_time().filter(|_| exit_rule.on_contention);
+                let deadline = proposal_time.map(|time| time + round_trip * PROPOSAL_ROUND_TRIPS);
+                delay = self.environment.get_remaining_time(deadline.unwrap_or_default());
+                if delay.is_zero() {
+                    break None;
+                }
             }
         };
         match result {

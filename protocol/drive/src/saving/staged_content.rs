@@ -62,6 +62,8 @@ struct BuildState {
     is_requested: bool,
     /// The last slot for which a commit has asked for the content, or 0.
     proposed_slot: Slot,
+    /// When it asked.
+    proposal_time: Option<MonotonicTime>,
     build: Option<Build>,
 }
 
@@ -90,6 +92,7 @@ impl StagedContent {
             first_key_version,
             is_requested: false,
             proposed_slot: 0,
+            proposal_time: None,
             build: None,
         };
         Self {
@@ -242,6 +245,12 @@ impl StagedContent {
         let state = self.state.clone();
         move || Some(state.lock()).filter(|state| !state.is_requested).map(|state| state.proposed_slot)
     }
+
+    /// Returns a function that tells when a commit has last asked for the content.
+    pub(super) fn watch_proposal_time(&self) -> impl Fn() -> Option<MonotonicTime> + use<> {
+        let state = self.state.clone();
+        move || state.lock().proposal_time
+    }
 }
 
 impl BuildState {
@@ -318,6 +327,7 @@ impl ContentBuilder for StagedContent {
     async fn build_for_state(&mut self, base: Option<&FileVersion>, state: &LogState) -> DriveResult<PreparedContent> {
         let LogState { first_key_version: key_version, head_slot, .. } = *state;
         self.state.lock().proposed_slot = head_slot + 1;
+        self.state.lock().proposal_time = Some(self.environment.get_time());
         if let Some(voters) = &state.fast_voters {
             let Build { voter_content, result, .. } =
                 self.state.lock().get_build(base, key_version, head_slot, self.may_precede_receipts).clone();

@@ -125,6 +125,28 @@ impl BusyFile {
         duration.div_duration_f64(ROUND_TRIP)
     }
 
+    /// Runs 40 rounds of saves that begin within one round trip. Returns the sorted durations of the appends.
+    fn time_overlapping_appends(&self, overwrite_count: u32, append_count: u32) -> Vec<Duration> {
+        self.simulation.set_network_faults(NetworkFaults { jitter: ROUND_TRIP / 12, ..NetworkFaults::default() });
+        let mut durations = Vec::new();
+        for round in 0..40 {
+            self.simulation.run_for(Duration::from_secs(3));
+            let time_save = async |index: u32| {
+                let delay = self.simulation.generate_range(Duration::ZERO..ROUND_TRIP * (1 + round % 2) / 2);
+                let is_append = index >= overwrite_count;
+                self.simulation.sleep(delay * u32::from(is_append)).await;
+                let start_time = self.simulation.get_time();
+                let result = self.save_file(if is_append { SaveKind::ShortAppend } else { SaveKind::Overwrite }).await;
+                is_append.then(|| result.map(|_| self.simulation.get_time() - start_time).unwrap())
+            };
+            let saves = join_all((0..overwrite_count + append_count).map(time_save));
+            durations.extend(self.simulation.block_on(saves).into_iter().flatten());
+        }
+        assert_eq!(self.cluster.checker.take_results().0, None);
+        durations.sort();
+        durations
+    }
+
     /// Puts each laptop `latency` away from each server.
     fn set_laptop_latency(&self, latency: Duration) {
         for laptop in SITE_COUNT..SITE_COUNT + self.cluster.plan.topology.laptop_count {
@@ -141,6 +163,22 @@ impl BusyFile {
         self.simulation.run_for(DEFAULT_TIMEOUT);
         self.simulation.set_network_faults(NetworkFaults { jitter, ..NetworkFaults::default() });
     }
+}
+
+#[test]
+#[ignore = "a measurement"]
+fn print_durations_of_overlapping_appends() {
+    for (overwrite_count, append_count) in [(0, 2), (1, 1), (1, 2), (0, 3), (1, 3), (0, 4), (0, 6)] {
+        let durations = BusyFile::start(1).time_overlapping_appends(overwrite_count, append_count);
+        let percentiles = [50, 90, 100].map(|percent| durations[(durations.len() - 1) * percent / 100].as_millis());
+        println!("{overwrite_count} overwrites and {append_count} appends: {percentiles:?} ms");
+    }
+}
+
+#[test]
+fn append_whose_proposal_is_in_flight_is_not_forwarded() {
+    let durations = BusyFile::start(1).time_overlapping_appends(0, 3);
+    assert!(durations.iter().all(|&duration| duration < ROUND_TRIP * 10), "{durations:?}");
 }
 
 #[test]
