@@ -27,6 +27,14 @@ Peers of one site may use different servers, and so more than one pool, for thos
 
 **Tests.** The four `saves_are_admitted_*` scenarios in `testing/sim/src/scenarios/overload.rs`, which all failed before the fix. A cut-off home has no scenario of its own.
 
+The tester's script then passed on real processes, once with the server killed and once paused: all 100 saves, the slowest after 3.2 s.
+
+## Open: refusals while a distant site's servers are paused
+
+With 290 ms between sites, an 8 s pause of the writers' 3 local servers made a load of 30 saves a second get `overloaded`, once until 16 s after the pause. Not counting the silence as a sample was meant to fix that, and did not:
+in one run on real processes, 101 of 600 saves were still refused, all begun during the pause. The probable cause is that writes which wait for paused servers count as growth, while 8 permits across two such round trips carry under 30 a second.
+The scenario `light_load_is_not_refused_during_or_after_a_pause_of_its_site_far_from_the_others` passes, so it does not reproduce this. It was never run without the fix.
+
 ## The busy site at 2,400 peers
 
 All 18 saves of one site, whose machine was 88% busy, [failed as `unavailable` after 10 s](../where-the-time-goes.md). By reading, admission could have caused that: one round 100 ms late makes a peer ask,
