@@ -217,3 +217,7 @@ The slowest 1% now take at least 3.6 times the limit. They still wait for each o
   For at least half of the versions, some watcher had no event 5 s after the load. The testbed reports only the last watcher, so this run does not show the delay at the other 29 sites.
 - **The count of requests did not confirm the simulator's fall** from 480 to 274 messages of gossip. A server's median fell from 204 to 168 requests a second in the office load, and from 873 to 602 at 500 saves a second.
   But the fleet's total for the new files of 64 KiB rose from 612,000 to 720,000 in about 25 s. That fleet's servers also sent 10,000 requests a second between loads, against 2,100, and two of them logged a move of shards. The cause was not found.
+
+### Both builds on the same machines
+
+Those two tables come from different machines, and the second leaves a question that needs 120 servers: did the changes raise an idle fleet's requests, or those of a save? So one more fleet ran both builds in turn.
