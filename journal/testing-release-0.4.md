@@ -64,3 +64,8 @@ The first whole CI run shared that machine, at a load average of up to 360. Thre
 | `admin_sees_and_undoes_a_mass_change_…` | [A bug of `sync`](bugs/sync-saves-after-reported-pause.md) |
 | `min_record_lifetime_collects_metadata`: 229 bytes, with a limit of 200 | Probably the load, since it measures after a fixed 60 s. A rerun gave 123 bytes, and 117 for 6a77c4d9. |
 | `passes_after_appends_use_cpu` exceeded its 295 s | Probably the load: 270 s of it are fixed. 2,000 of its appends took 10.7 s, and 11.1 s with 6a77c4d9. |
+
+In the second run, `site_with_the_previous_version_of_a_small_file_receives_only_the_patch` failed: one of 8 servers received a whole file instead of its patch, with the right bytes. It then passed 132 of 132 runs.
+With 5 or 6 fleets on 2 cores it failed 2 of 174, and 0 of 177 with 6a77c4d9, so it may be a regression. **The cause is not known.** A late holder's substitute, which gets the whole tree, would fit.
+
+A fourth tester had 23 minutes for the last fixes. In 1 of 7 runs, `recover` left surplus conflict copies. Its two other finds are older, and are open: `webdav_delete_and_put_after_rename.py` and `respelled_database_loses_log.py` in `tests/known_issues/cases`.

@@ -221,3 +221,32 @@ The slowest 1% now take at least 3.6 times the limit. They still wait for each o
 ### Both builds on the same machines
 
 Those two tables come from different machines, and the second leaves a question that needs 120 servers: did the changes raise an idle fleet's requests, or those of a save? So one more fleet ran both builds in turn.
+
+The median machine had under 1% of its CPU time stolen, and the worst 14%. Each cell is one run.
+
+| | 6a77c4d9 | 820c1b17 |
+| --- | --- | --- |
+| Office load, save-to-read p50 / p99 in ms | 95 / 783 | 94 / 278 |
+| Its shapefile parts | 451 / 819 | 158 / 295 |
+| Its one crowd of 6 appends | 365 / 837 | **732 / 980** |
+| New files of 64 KiB | 95 / 209 | 96 / 121 |
+| The median server's requests a second, in the office load; with the new files | 203; 133 | 158; 103 |
+| The median machine in the office load: cores of 4 servers; MB/s written | 0.78; 6.4 | 0.69; 3.9 |
+| Cores of 4 servers while idle, with a scrape of every peer's metrics | 0.11 | **0.26** |
+| 240 creates below the same 4 missing directories, p99 of the save | Not run | **2.2 s** |
+| All 2,400 peers watch one directory | Not run | 1 of 646 saves failed. The last watcher had an event after **4.5 s** at the median, and 10.9 s at p99. |
+
+The fleet's totals of this run were lost, because the output was cut. By reading, the surplus requests came from the measurement itself: since the [fix of `meshdrive_ready`](bugs/ready-with-full-disks.md), each scrape of any peer began a survey of all servers. Laptops no longer do that.
+
+### What stands in the way
+
+[Performance](../docs/performance.md) has three alternating runs on one quiet machine.
+
+| Goal | Result | The measurement that shows the obstacle |
+| --- | --- | --- |
+| Office p99 of 130 ms; parts' median of 100 | 184 to 227 ms; 118 ms | A part waits for the rest of the `.shp`'s commit ([simulated](shapefile-parts.md): 61, 103, 83 and 63 ms, before the 18 ms that a real plain save adds). Overlapping saves of one file take 2 to 5 round trips. |
+| 240 creates in 0.4 s | 1.6 to 1.8 s | The simulator, with no CPU time, gives 371 ms. In a [real trace](split-votes.md) the second attempts were classic, probably because busy acceptors were suspect. The rest is unexplained. |
+| 600 appends in 1.5 s | 2.3 to 2.7 s | The simulator gives 1.1 s. One batcher verifies all appends and sends [about 20 MB of replies](hot-file-appends.md); its share of the time was not measured. |
+| The last of 2,400 watchers in 1 s | 10.9 s | 76 laptops on one machine use 1.9 cores, and up to 3.5. A watcher still sends [2.7 polls and a lookup](watcher-requests.md) for a save. Which of those sets the tail is not known. |
+| 200 messages for a save | 274, simulated | One round trip to every server [needs 206](messages-of-a-save.md). |
+| 10,000 peers at 500 saves a second | Not run | With 2,400 peers, the p99 at 500 a second was 2.7 times that at 50. |

@@ -14,4 +14,7 @@ The mount's check before a deferred save waited for `ready`, so on a full drive 
 **Cost.** `meshdrive status` exits with 5 on a full drive. The metric `meshdrive_ready` at first stayed 1, because it waits for no other peer. It now uses the same function with the last survey's result,
 and each scrape begins a survey in the background. So it lags by one scrape (`fixed/ready_metric_ignores_full_disks.py`).
 
+At [2,400 peers](../where-the-time-goes.md#both-builds-on-the-same-machines), one scrape of all then cost about 100,000 requests. So only a server's scrape begins a survey, at 119 requests. A laptop's metric follows its last `status`.
+That limit has no test, and was not measured again.
+
 **Test.** `peer_is_ready_only_while_three_other_servers_have_space`, `close_of_a_redirected_file_on_a_full_drive_reports_no_space`.

@@ -8,4 +8,6 @@
 
 **Fix.** The status reports the pause only when no held change has a job left. Until then the files are pending.
 
+**Cost.** While an outage stalls such a job, no pause is reported; a tester saw 40 s. The changes are held all the same.
+
 **Test.** That test, unchanged. It needs a slow drive to fail, so there is no deterministic test.

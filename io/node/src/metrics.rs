@@ -6,6 +6,7 @@ use std::time::Instant;
 use meshdrive_core::ids::PeerId;
 use meshdrive_core::interface::{DriveError, DriveResult};
 use meshdrive_core::liveness::Liveness;
+use meshdrive_core::roster::PeerKind;
 use meshdrive_core::signing::Signer;
 use prometheus_client::encoding::text;
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
@@ -64,8 +65,11 @@ pub(crate) struct FullPeers {
 
 impl Node {
     /// Returns the result of the last survey, and begins one for the next scrape.
+    ///
+    /// A survey asks every server. So a laptop only repeats one in which its `status` has found full disks.
     fn list_full_peers(&self) -> Vec<PeerId> {
-        if let Ok(guard) = self.full_peers.survey_lock.clone().try_lock_owned() {
+        let needs_survey = self.directory.config.kind == PeerKind::Server || !self.full_peers.peers.lock().is_empty();
+        if needs_survey && let Ok(guard) = self.full_peers.survey_lock.clone().try_lock_owned() {
             let (full_peers, repair) = (self.full_peers.clone(), self.repair.clone());
             self.environment.spawn(async move {
                 let survey = repair.survey_replicas().await;
