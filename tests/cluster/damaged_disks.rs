@@ -27,6 +27,8 @@ async fn wait_for_complete_pin(peer: &Peer, is_complete: bool) -> Result<()> {
     retry_until_ok(LONG_TIMEOUT, async || {
         let response = send_raw_request(peer, "GET", "/v1/pins").await?;
         ensure!(response.contains(&format!(r#""complete":{is_complete}"#)), "{response}");
+        // A pin is also complete while the record of its only file has not reached the peer.
+        ensure!(!is_complete || !response.contains(r#""total_bytes":0,"#), "{response}");
         Ok(())
     })
     .await
